@@ -57,6 +57,9 @@ final class TightClusterRun {
   /** Longer than the 60 s for which the planner remembers a blocked move. */
   private static final int QUIET_SECONDS = 90;
 
+  /** A change of controller can let a node that was cut off return, which starts a new plan. */
+  private static final int FINISHED_SECONDS = 5;
+
   private static final int MAX_PLAN_SECONDS = 900;
 
   private final SplittableRandom random;
@@ -217,8 +220,11 @@ final class TightClusterRun {
   private void waitUntilPlacementIsStable() {
     Object placement = null;
     int quietSeconds = 0;
+    int finishedSeconds = 0;
     runSeconds(3);
-    for (int second = 0; quietSeconds < QUIET_SECONDS && !isFinished(); second++) {
+    for (int second = 0;
+        quietSeconds < QUIET_SECONDS && finishedSeconds < FINISHED_SECONDS;
+        second++) {
       assertThat(second)
           .as(() -> "seconds for which the placement changes: " + describeCluster())
           .isLessThan(MAX_PLAN_SECONDS);
@@ -226,6 +232,7 @@ final class TightClusterRun {
       Object current = capturePlacement(cluster.getNewestMap());
       quietSeconds = current.equals(placement) ? quietSeconds + 1 : 0;
       placement = current;
+      finishedSeconds = isFinished() ? finishedSeconds + 1 : 0;
     }
   }
 
