@@ -4,8 +4,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- Read, and not run:
-  - A live reindex that has read a copy which a comparison later removes as `minority_differs` keeps that copy's values. No test has `no_majority` with search replicas or running moves.
+- No test has `no_majority` with search replicas or running moves.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health

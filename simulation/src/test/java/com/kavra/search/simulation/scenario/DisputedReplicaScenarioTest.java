@@ -2,6 +2,8 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.ShardEngine;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each of three voters has another version of one document. */
+/** The three voters of a shard have different versions of one document. */
 final class DisputedReplicaScenarioTest {
   @Test
   void laggingReplicaIsQuarantinedInsteadOfOverwritten() {
@@ -72,6 +74,51 @@ final class DisputedReplicaScenarioTest {
     }
     shop.waitUntilTasksEnd();
     assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void liveReindexDoesNotSwapInTheValuesOfAMinority(int wrongNodeIndex) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId source = createIndexOfOnePartition(shop);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    shop.client.executeBulk(ShopFixture.createWrite(ShopFixture.ALIAS, 1, /* value= */ 2));
+    shop.cluster.waitUntilSettled();
+    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
+    ShardEngine engine = getEngine(shop.cluster.getNodes().get(wrongNodeIndex), source);
+    DocumentState other = engine.getDocumentState(Scenario.PARTITION, "id-1");
+    engine.putDocumentState(
+        Scenario.PARTITION,
+        new DocumentState("id-10", other.version(), other.sequenceNumber(), other.source(), 0),
+        FeatureVersion.LATEST);
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
+    shop.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(shop.readValues("destination")).containsKey("id-10");
+
+    shop.simulator.waitFor(
+        shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
+    shop.simulator.runFor(Duration.ofSeconds(90));
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void liveReindexSucceedsOnceAMinorityIsReplaced() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId source = createIndexOfOnePartition(shop);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    getEngine(shop.cluster.getNodes().getLast(), source)
+        .removeIds(Scenario.PARTITION, List.of("id-0"));
+    shop.simulator.waitFor(
+        shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
+    shop.simulator.runFor(Duration.ofSeconds(15));
+
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 5));
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("destination");
+    assertThat(shop.readValues(ShopFixture.ALIAS)).hasSize(ShopFixture.DOCUMENT_COUNT);
   }
 
   /** One copy of the sealed generation is empty, and the others differ from each other. */
