@@ -56,7 +56,7 @@ final class ReplicaReconciler {
   /** How long a replica that could reopen stays closed for the controller to remove it. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
 
-  /** A log that could not be read this many times in a row counts as damaged. */
+  /** A log that could not be read this many times in a row is replaced like a damaged one. */
   private static final int MAX_READ_FAILURE_COUNT = 5;
 
   /** After this many equal refusals in a row, the peers are not replaying their logs. */
@@ -78,6 +78,10 @@ final class ReplicaReconciler {
   private static final class Replica {
     boolean open;
     boolean needsReplacement;
+
+
+    /** Whether read errors alone are the reason for {@link #needsReplacement}. They may end. */
+    boolean isOnlyUnreadable;
 
     boolean hasDamagedCheckpoint;
     int readFailureCount;
@@ -130,11 +134,12 @@ final class ReplicaReconciler {
 
   /**
    * Returns whether this node has or will create a usable log of the group. That includes a log for
-   * which the peers refuse a checkpoint: it is the evidence that they lack committed entries.
+   * which the peers refuse a checkpoint: it is the evidence that they lack committed entries. It
+   * also includes an unreadable log, which may hold the only copy of such entries.
    */
   boolean mayOpenReplica(GroupId groupId) {
     Replica replica = replicas.get(groupId);
-    return replica != null && !replica.needsReplacement;
+    return replica != null && (!replica.needsReplacement || replica.isOnlyUnreadable);
   }
 
   List<GroupId> getUnusableReplicas() {
@@ -190,6 +195,7 @@ final class ReplicaReconciler {
         replica.transition.thenCompose(
             _ -> {
               replica.needsReplacement = true;
+              replica.isOnlyUnreadable = false;
               return closeReplica(groupId, replica);
             });
     return CompletableFuture.allOf(stored, replica.transition);
@@ -352,10 +358,13 @@ final class ReplicaReconciler {
     List<Throwable> causes = Throwables.getCausalChain(failure);
     replica.readFailureCount +=
         causes.stream().anyMatch(UnreadableLogException.class::isInstance) ? 1 : 0;
-    replica.needsReplacement |=
-        lacksSpace
-            || replica.readFailureCount >= MAX_READ_FAILURE_COUNT
-            || causes.stream().anyMatch(CorruptLogException.class::isInstance);
+    if (lacksSpace || causes.stream().anyMatch(CorruptLogException.class::isInstance)) {
+      replica.needsReplacement = true;
+      replica.isOnlyUnreadable = false;
+    } else if (!replica.needsReplacement && replica.readFailureCount >= MAX_READ_FAILURE_COUNT) {
+      replica.needsReplacement = true;
+      replica.isOnlyUnreadable = true;
+    }
     replica.hasDamagedCheckpoint =
         causes.stream().anyMatch(CorruptCheckpointException.class::isInstance);
     String refusal =

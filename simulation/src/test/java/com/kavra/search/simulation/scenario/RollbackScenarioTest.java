@@ -2,6 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
@@ -188,6 +189,29 @@ final class RollbackScenarioTest {
     assertThat(canServeReads(outdated)).as("a shard serves without its writes").isFalse();
     new NodeClient(cluster, outdated).runRecovery();
     writeDocuments(outdated, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableLogDoesNotCountAsEmpty(boolean becomesReadable) throws IOException {
+    rollBackLastSecondWithoutPeers(/* isRebooted= */ true);
+    Path vote = intact.getDataDirectory().resolve("member/groups/shard-0/log/log/vote");
+    byte[] content = Files.readAllBytes(vote);
+    SingleShardScenario.replaceWithDirectory(vote);
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(canServeReads(outdated)).as("a shard serves without its writes").isFalse();
+
+    if (becomesReadable) {
+      Files.delete(vote);
+      Files.write(vote, content);
+      cluster.waitUntilSettled();
+      assertEveryReplicaHasThreeDocuments();
+    } else {
+      new NodeClient(cluster, outdated).runRecovery();
+      writeDocuments(outdated, 1);
+    }
   }
 
   @Test
