@@ -2,6 +2,7 @@ package com.kavra.search.simulation;
 
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -33,6 +34,7 @@ final class IndexNameRun {
             NODE_COUNT,
             SimulationSettings.DEFAULT.withController(
                 ControllerSettings.DEFAULT.withDelays(REPAIR_DELAY, Duration.ofSeconds(1))));
+    SchemaEpochChecker.attach(cluster);
     cluster.createIndex(2, 2);
     Simulator simulator = cluster.getSimulator();
     SplittableRandom random = simulator.getRandom().split();

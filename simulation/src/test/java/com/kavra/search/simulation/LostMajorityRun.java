@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -34,6 +35,7 @@ final class LostMajorityRun {
     random = new SplittableRandom(seed).split();
     cluster = SimulatedCluster.start(seed, random.nextInt(3, 7), SimulationSettings.DEFAULT);
     simulator = cluster.getSimulator();
+    SchemaEpochChecker.attach(cluster);
   }
 
   void run() {

@@ -17,6 +17,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.ReplicaComparisonChecker;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.FaultInjector;
@@ -93,6 +94,7 @@ final class SnapshotRun {
                     ? ShardSettings.DEFAULT
                     : ShardSettings.DEFAULT.withComparisonInterval(Duration.ofSeconds(1))));
     ReplicaComparisonChecker.attach(cluster);
+    SchemaEpochChecker.attach(cluster);
     return cluster;
   }
 

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a live reindex from replacing an index whose copies differ. It would
- * keep the content of an arbitrary copy, and delete the others. Confined to the control executor.
+ * Keeps a live reindex from replacing an index whose copies differ. It would keep the content of an
+ * arbitrary copy, and delete the others. Confined to the control executor.
  */
 record DivergenceGuard(ControllerContext context) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceGuard.class);

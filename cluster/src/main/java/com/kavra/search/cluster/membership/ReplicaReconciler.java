@@ -79,7 +79,6 @@ final class ReplicaReconciler {
     boolean open;
     boolean needsReplacement;
 
-
     /** Whether read errors alone are the reason for {@link #needsReplacement}. They may end. */
     boolean isOnlyUnreadable;
 

@@ -2,8 +2,6 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Map;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.ShardEngine;
@@ -20,6 +18,8 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

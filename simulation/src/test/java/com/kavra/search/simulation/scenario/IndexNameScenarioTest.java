@@ -16,6 +16,7 @@ import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -42,6 +43,7 @@ final class IndexNameScenarioTest {
 
   IndexNameScenarioTest(long seed) {
     cluster = SimulatedCluster.start(seed, 6, SimulationSettings.DEFAULT);
+    SchemaEpochChecker.attach(cluster);
     cluster.createIndex(2, 2);
     simulator = cluster.getSimulator();
   }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
@@ -23,8 +25,10 @@ import com.kavra.search.simulation.workload.AliasWorkload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -159,6 +163,42 @@ final class LiveReindexScenarioTest {
     fixture.waitUntilTasksEnd();
     assertThat(fixture.client.getIndex(ALIAS).name()).isEqualTo("new");
     assertThat(fixture.readValues(ALIAS)).containsEntry("id-0", 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FENCED,false", "SWAPPING,false", "SWAPPING,true"})
+  void searchSucceedsWhileAShardLacksAStepOfTheCutover(
+      JobState.Cutover step, boolean deletesSource) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 4);
+    shop.createIndex("source", /* shardCount= */ 2, /* replicaCount= */ 2, ShopFixture.ALIAS);
+    shop.createIndex("destination", /* shardCount= */ 2, /* replicaCount= */ 2);
+    ShopFixture.writeAll(shop.client, ShopFixture.ALIAS, 1);
+    shop.cluster.waitUntilSettled();
+    String stalledIndex = step == JobState.Cutover.FENCED ? "source" : "destination";
+    ShardId stalledShard =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex(stalledIndex).id()).stream()
+            .map(ShardInfo::id)
+            .filter(id -> !shop.cluster.findLeader(id).equals(shop.cluster.findController()))
+            .findFirst()
+            .orElseThrow();
+    BooleanSupplier isAtStep =
+        () ->
+            shop.cluster.getNewestMap().getJobs().stream()
+                .anyMatch(job -> job.state().cutover() == step);
+    shop.cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                message.body() instanceof ShardMessages.CommandRequest request
+                    && request.shardId().equals(stalledShard)
+                    && isAtStep.getAsBoolean());
+    shop.simulator.waitFor(
+        shop.startLiveReindex("destination", deletesSource, JobState.UNTHROTTLED));
+    shop.simulator.waitUntil(isAtStep);
+    shop.simulator.runFor(Duration.ofSeconds(3));
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).hasSize(ShopFixture.DOCUMENT_COUNT);
+    assertThat(shop.cluster.getNewestMap().getSchemaChanges()).isNotEmpty();
   }
 
   @Test

@@ -44,6 +44,7 @@ final class RecoveryOverlapScenarioTest {
   enum Loss {
     NODES,
     LOGS,
+    WITHHELD_VOTES,
     NODES_AND_METADATA
   }
 
@@ -105,6 +106,8 @@ final class RecoveryOverlapScenarioTest {
     "true, false, LOGS",
     "true, true, LOGS",
     "false, false, LOGS",
+    "true, false, WITHHELD_VOTES",
+    "true, true, WITHHELD_VOTES",
     "false, false, NODES_AND_METADATA"
   })
   void recordedSwapKeepsItsSourceIfTheDestinationIsLost(
@@ -233,6 +236,10 @@ final class RecoveryOverlapScenarioTest {
       List<SimulatedNode> damagedNodes = nodesByIsHost.get(true).subList(1, 3);
       RecoveryFixture.damageLogs(damagedNodes, ShardService.toGroupId(shard.id()));
       damagedNodes.forEach(SimulatedNode::ensureRunning);
+    } else if (loss == Loss.WITHHELD_VOTES) {
+      SimulatedNode rebootedNode = nodesByIsHost.get(true).getLast();
+      rebootedNode.getMachine().clearSharedMemory();
+      rebootedNode.ensureRunning();
     }
     survivor.ensureRunning();
     shop.simulator.runFor(Duration.ofSeconds(15));

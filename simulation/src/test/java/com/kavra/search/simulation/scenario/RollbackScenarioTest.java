@@ -2,7 +2,6 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
@@ -18,6 +17,7 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.DiskImage;
 import com.kavra.search.simulation.workload.Workload;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

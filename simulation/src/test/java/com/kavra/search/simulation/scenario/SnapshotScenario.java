@@ -12,6 +12,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.check.SchemaEpochChecker;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -53,6 +54,7 @@ final class SnapshotScenario {
                     .controller()
                     .withDelays(REPAIR_DELAY, defaults.controller().rebalanceDelay())));
     simulator = cluster.getSimulator();
+    SchemaEpochChecker.attach(cluster);
     cluster.createIndex(2, 2);
     client = cluster.findController().orElseThrow();
     simulator.waitFor(client.getClusterNode().getRepositoryAdmin().putRepository(REPOSITORY));
