@@ -22,6 +22,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
 - Add the fixtures of format 5, once no format changes any more.
 - Not run on this code: the long fault tests, the power losses, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
+- The history of scores (`IndexHistory`) has pauses and restarts, but no network cut, which needs `ProxiedCluster`.
 - The simulation's combined operations meet no random network faults.
 - Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 

@@ -69,4 +69,4 @@ Not measured: a quiet machine, a network file system, and a shard that does not 
 ## A restore beside a voter change
 
 `Restore` lacks the check of `Import` that a majority of the current voters has the files. By reading, it needs none. The controller sends it within 5 s of finding that majority, and voters change one at
-a time, so a voter with the files remains, and the others copy its checkpoint. If none remained, the restore would fail at its timeout. An unopened index has no acknowledged write to lose, unlike the target of a move.
+a time, so a voter with the files remains, and the others copy its checkpoint. If none remained, the restore would fail at its timeout. An unopened index has no acknowledged write to lose, unlike the target of a move. `RestoreScenarioTest.restoreEntryThatFollowsAVoterChangeReachesEveryCopy` replaces one damaged voter before the entry.

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -260,6 +262,40 @@ final class RestoreScenarioTest {
     downloads.release();
 
     assertFailedCleanly(job, "without the lost nodes [" + victim.getName() + "]");
+  }
+
+  /** A damaged voter is removed and added again after it has downloaded the files. */
+  @Test
+  void restoreEntryThatFollowsAVoterChangeReachesEveryCopy() {
+    var entries =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body() instanceof ShardMessages.CommandRequest request
+                        && request.command() instanceof ShardCommand.Restore);
+    SnapshotJob job = scenario.startRestore("first", "{}");
+    simulator.runFor(Duration.ofSeconds(2));
+    ClusterMap map = cluster.getNewestMap();
+    List<ShardInfo> shards =
+        map.getShards().stream().filter(shard -> !map.getIndex(shard.indexId()).open()).toList();
+    victim.crash();
+    shards.forEach(
+        shard -> RecoveryFixture.damageLogs(List.of(victim), ShardService.toGroupId(shard.id())));
+    victim.ensureRunning();
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(shards)
+        .isNotEmpty()
+        .allMatch(
+            shard ->
+                cluster.getNewestMap().getShard(shard.id()).membership().changeNumber()
+                    > shard.membership().changeNumber());
+    assertThat(cluster.getNewestMap().isSnapshotJobActive(job.id())).isTrue();
+
+    entries.release();
+
+    scenario.assertRestored(job);
+    cluster.waitUntilSettled();
   }
 
   @Test
