@@ -409,7 +409,9 @@ class ConnectorRequestsIT {
                     "{'source': {'index': 'part-*,-retird'}, 'dest': {'index': 'copied'}}")
                 .status())
         .isEqualTo(404);
+    assertThat(sendRequest("PUT /-part-1,part-*/_alias/parts", "").status()).isEqualTo(404);
     sendRequest("PUT /part-*,-retired/_alias/parts", "").requireSuccess();
+    sendRequest("PUT /part-*,-retire*/_alias/parts", "").requireSuccess();
 
     assertThat(sendRequest("GET /_alias/parts", "").requireSuccess().propertyNames())
         .containsExactly("part-2");

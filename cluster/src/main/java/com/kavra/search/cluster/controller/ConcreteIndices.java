@@ -31,12 +31,14 @@ final class ConcreteIndices {
 
   static List<IndexMetadata> resolveExpression(ClusterMap map, String expression) {
     Map<IndexId, IndexMetadata> resolved = new LinkedHashMap<>();
+    boolean isAfterPattern = false;
     for (String term : Splitter.on(',').split(expression)) {
       String pattern = term.equals("_all") ? "*" : term;
-      if (pattern.startsWith("-")) {
-        removeExcluded(map, pattern.substring(1), resolved.values());
+      if (isAfterPattern && pattern.startsWith("-")) {
+        removeExcluded(map, term.equals("-_all") ? "*" : term.substring(1), resolved.values());
         continue;
       }
+      isAfterPattern |= IndexNameResolver.isPattern(pattern);
       List<IndexMetadata> matches =
           map.getIndices().stream()
               .filter(
@@ -63,7 +65,9 @@ final class ConcreteIndices {
     boolean isRemoved =
         indices.removeIf(
             index ->
-                NamePatterns.matches(pattern, index.name()) || index.aliases().contains(pattern));
+                NamePatterns.matches(pattern, index.name())
+                    || index.aliases().stream()
+                        .anyMatch(alias -> NamePatterns.matches(pattern, alias)));
     if (!isRemoved
         && !IndexNameResolver.isPattern(pattern)
         && map.getNameResolver().findIndices(pattern).isEmpty()) {

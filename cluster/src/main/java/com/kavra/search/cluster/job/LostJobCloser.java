@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.job;
 
-import com.google.common.collect.Maps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
@@ -12,6 +11,7 @@ import com.kavra.search.model.job.Job;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,12 +31,15 @@ public final class LostJobCloser {
   private static final int KEPT_JOB_COUNT = 64;
 
   /** Ends those too, since their receipts can prevent a move. */
-  private static final Duration MAX_AGE = Duration.ofMinutes(10);
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(10);
 
   private final ShardService shardService;
   private final ClusterMapSource mapSource;
   private final SerialExecutor executor;
-  private Map<ShardId, Map<Long, Duration>> agesByShard = Map.of();
+  private Map<ShardId, Map<Long, Activity>> activitiesByShard = Map.of();
+
+  /** {@code idleTime} is the time for which this leader has seen no write of the job. */
+  private record Activity(long writeCount, Duration idleTime) {}
 
   private LostJobCloser(
       ShardService shardService, ClusterMapSource mapSource, SerialExecutor executor) {
@@ -54,34 +57,53 @@ public final class LostJobCloser {
 
   private void checkShards() {
     executor.schedule(CHECK_INTERVAL, this::checkShards);
-    Map<ShardId, Map<Long, Duration>> nextAgesByShard = new HashMap<>();
+    Map<ShardId, Map<Long, Activity>> nextActivities = new HashMap<>();
     for (ShardReplica replica : shardService.getReplicas()) {
       if (replica.getGroup().getStatus().isLeader()) {
-        Map<Long, Duration> lastAges = agesByShard.getOrDefault(replica.getShardId(), Map.of());
-        Map<Long, Duration> ages =
-            Maps.toMap(
-                replica.getStateMachine().getMetadata().getJobs().getOpenJobIds(),
-                id -> lastAges.getOrDefault(id, CHECK_INTERVAL.negated()).plus(CHECK_INTERVAL));
-        nextAgesByShard.put(replica.getShardId(), ages);
-        if (!selectLostJobs(ages, mapSource.getMap()).isEmpty()) {
+        Map<Long, Activity> activities = measureActivities(replica);
+        nextActivities.put(replica.getShardId(), activities);
+        if (!selectLostJobs(activities, mapSource.getMap()).isEmpty()) {
           // The next check repeats a failed attempt.
           var _ =
               mapSource
                   .confirmLatestMap()
-                  .thenAcceptAsync(map -> closeJobs(replica, selectLostJobs(ages, map)), executor);
+                  .thenAcceptAsync(
+                      map -> closeJobs(replica, selectLostJobs(activities, map)), executor);
         }
       }
     }
-    agesByShard = nextAgesByShard;
+    activitiesByShard = nextActivities;
   }
 
-  /** {@code ages} has the time for which this leader has seen each open job, oldest first. */
-  private static List<Long> selectLostJobs(Map<Long, Duration> ages, ClusterMap map) {
-    List<Map.Entry<Long, Duration>> candidates =
-        ages.entrySet().stream()
+  /** Returns the open jobs of {@code replica}, oldest first. */
+  private Map<Long, Activity> measureActivities(ShardReplica replica) {
+    Map<Long, Activity> previous = activitiesByShard.getOrDefault(replica.getShardId(), Map.of());
+    Map<Long, Activity> activities = new LinkedHashMap<>();
+    replica
+        .getStateMachine()
+        .getMetadata()
+        .getJobs()
+        .getOpenJobWriteCounts()
+        .forEach(
+            (jobId, writeCount) -> {
+              Activity last = previous.get(jobId);
+              activities.put(
+                  jobId,
+                  new Activity(
+                      writeCount,
+                      last != null && last.writeCount() == writeCount
+                          ? last.idleTime().plus(CHECK_INTERVAL)
+                          : Duration.ZERO));
+            });
+    return activities;
+  }
+
+  private static List<Long> selectLostJobs(Map<Long, Activity> activities, ClusterMap map) {
+    List<Map.Entry<Long, Activity>> candidates =
+        activities.entrySet().stream()
             .filter(
                 entry ->
-                    entry.getValue().isPositive()
+                    entry.getValue().idleTime().isPositive()
                         && Optional.ofNullable(map.findJob(entry.getKey()))
                             .filter(Job::isActive)
                             .isEmpty())
@@ -90,7 +112,7 @@ public final class LostJobCloser {
         .filter(
             index ->
                 index < candidates.size() - KEPT_JOB_COUNT
-                    || candidates.get(index).getValue().compareTo(MAX_AGE) >= 0)
+                    || candidates.get(index).getValue().idleTime().compareTo(MAX_IDLE_TIME) >= 0)
         .mapToObj(index -> candidates.get(index).getKey())
         .toList();
   }

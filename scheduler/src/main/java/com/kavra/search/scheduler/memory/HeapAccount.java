@@ -142,6 +142,11 @@ public final class HeapAccount {
     return usedBytes > share.guaranteedBytes && usedBytes >= getLimitBytes();
   }
 
+  /** Like {@link #isAtLimit}, but it also holds once the transient work of other accounts ends. */
+  public boolean isAtLastingLimit() {
+    return isAtLimit() && getUsedBytes() >= computeLimitBytes(Kind.STORED, 0);
+  }
+
   /**
    * Returns the limit that this account would have with {@code withheldBytes} less in its parent.
    */

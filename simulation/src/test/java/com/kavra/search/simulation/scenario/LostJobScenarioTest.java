@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.scenario.JobFixture.DOCUMENT_COUNT;
 import static com.kavra.search.simulation.scenario.JobFixture.INDEX;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.FeatureVersion;
@@ -12,6 +13,7 @@ import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,14 +53,36 @@ final class LostJobScenarioTest {
     assertThat(listLeaders(cluster))
         .allSatisfy(
             leader ->
-                assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobIds())
+                assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobWriteCounts())
                     .hasSize(64));
     fixture.simulator.runFor(Duration.ofMinutes(10));
     assertThat(listLeaders(cluster))
         .allSatisfy(
             leader ->
-                assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobIds())
+                assertThat(leader.getStateMachine().getMetadata().getJobs().getOpenJobWriteCounts())
                     .isEmpty());
+  }
+
+  @Test
+  void jobThatNeverBecomesATaskRunsForAsLongAsItWrites() {
+    JobFixture fixture = new JobFixture(1, SimulationSettings.DEFAULT);
+    String owner = fixture.client.node().getName();
+    fixture
+        .cluster
+        .getNetwork()
+        .holdMessages(
+            message -> message.fromHost().equals(owner) && message.typeName().equals("map.fetch"));
+
+    var job =
+        fixture.submitJob(
+            JobFixture.createRequest(JobLifetimeScenarioTest.INCREMENT, Long.MAX_VALUE),
+            INDEX,
+            new JobService.Options(/* requestsPerSecond= */ 0.16, /* waitsForCompletion= */ true));
+    fixture.simulator.runFor(Duration.ofMinutes(13));
+
+    assertThat(fixture.cluster.getNewestMap().getJobs()).isEmpty();
+    assertThat(fixture.simulator.waitFor(job).state().result().error()).isNull();
+    assertThat(fixture.readValues(INDEX)).hasSize(DOCUMENT_COUNT).containsOnly(1L);
   }
 
   private static List<ShardReplica> listLeaders(SimulatedCluster cluster) {

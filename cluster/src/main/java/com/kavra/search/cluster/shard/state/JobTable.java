@@ -2,6 +2,7 @@ package com.kavra.search.cluster.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.kavra.search.cluster.shard.protocol.JobReceipts;
 import com.kavra.search.engine.OperationOutcome;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +36,14 @@ public final class JobTable {
 
   private final SequencedMap<Long, Entry> entries = new LinkedHashMap<>();
 
-  private volatile List<Long> openJobIds = List.of();
+  private volatile ImmutableMap<Long, Entry> openEntries = ImmutableMap.of();
 
   private static final class Entry {
     final Map<String, JobReceipts.Receipt> receiptsById = new LinkedHashMap<>();
+
+    /** This replica's count, which is not stored. */
+    final AtomicLong writeCount = new AtomicLong();
+
     long attempt;
     int stage;
     long minOrderValue = Long.MIN_VALUE;
@@ -66,16 +72,16 @@ public final class JobTable {
     }
   }
 
-  /** Returns the jobs that have not ended, oldest first. Callable on any thread. */
-  public List<Long> getOpenJobIds() {
-    return openJobIds;
+  /** Returns the writes of each job that has not ended, oldest first. Callable on any thread. */
+  public Map<Long, Long> getOpenJobWriteCounts() {
+    return ImmutableMap.copyOf(Maps.transformValues(openEntries, entry -> entry.writeCount.get()));
   }
 
   /** Applies {@code ShardCommand.OpenJob}. */
   JobReceipts openJob(long jobId, long attempt, FeatureVersion version) {
     evictJobs(jobId, attempt, version);
     Entry entry = advanceAttempt(jobId, attempt);
-    publishOpenJobIds();
+    publishOpenEntries();
     return entry.toReceipts(jobId, _ -> true);
   }
 
@@ -87,6 +93,7 @@ public final class JobTable {
           new KavraException(
               ErrorType.JOB_SUPERSEDED, "the shard has not opened this attempt of the task"));
     }
+    entry.writeCount.incrementAndGet();
     if (!tag.needsReceipt()) {
       return null;
     }
@@ -126,13 +133,13 @@ public final class JobTable {
       evictJobs(job.jobId(), job.attempt(), version);
       mergeJob(job);
     }
-    publishOpenJobIds();
+    publishOpenEntries();
   }
 
   /** Fills an empty table from a checkpoint. */
   void loadJobs(List<JobReceipts> jobs) {
     jobs.forEach(this::mergeJob);
-    publishOpenJobIds();
+    publishOpenEntries();
   }
 
   private void mergeJob(JobReceipts job) {
@@ -170,9 +177,9 @@ public final class JobTable {
     return entry;
   }
 
-  private void publishOpenJobIds() {
-    openJobIds =
-        List.copyOf(
-            Maps.filterValues(entries, entry -> entry.attempt != JobReceipts.ENDED).keySet());
+  private void publishOpenEntries() {
+    openEntries =
+        ImmutableMap.copyOf(
+            Maps.filterValues(entries, entry -> entry.attempt != JobReceipts.ENDED));
   }
 }

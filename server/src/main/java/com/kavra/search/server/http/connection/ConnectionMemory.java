@@ -15,6 +15,6 @@ record ConnectionMemory(HeapAccount account) {
   }
 
   boolean isFull() {
-    return account.getUsedBytes() >= ALWAYS_ADMITTED_BYTES && account.isAtLimit();
+    return account.getUsedBytes() >= ALWAYS_ADMITTED_BYTES && account.isAtLastingLimit();
   }
 }

@@ -33,4 +33,13 @@ final class ConnectionMemoryTest {
     memory.addConnection(new EmbeddedChannel(), 100 * 4096);
     assertThat(memory.isFull()).isTrue();
   }
+
+  @Test
+  void runningRequestsKeepOutNoConnection() {
+    memory.addConnection(new EmbeddedChannel(), 2200 * 4096);
+
+    heap.parsing.addBytes(256 << 20);
+
+    assertThat(memory.isFull()).isFalse();
+  }
 }
