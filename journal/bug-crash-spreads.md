@@ -40,4 +40,4 @@ Two ordinary faults in succession can fail a long search or a slow change that a
 
 ## Test
 
-`CrashSpreadScenarioTest`. On four real nodes, six kills of a replica in turn, three after a pause, failed none of 6,295 searches, of which 627 took about 260 ms.
+`CrashSpreadScenarioTest`, whose expected failures show the lost majority, the task and the upload. On four real nodes, six kills of a replica in turn, three after a pause, failed none of 6,295 searches, of which 627 took about 260 ms.

@@ -9,10 +9,10 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
-- The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends two of them, or each coordinator that a client tries.
+- The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
 - `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` passed three runs of three, and needs five on the final code. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
-- A target keeps every download of a move until that ends, so each change of the source's leader takes more of its disk and heap. The copy of a checkpoint ignores running merges.
+- The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
 - Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
 

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -168,6 +169,34 @@ final class ScarceDiskMergeTest {
       assertThat(export.isCompletedExceptionally()).isEqualTo(!isExported);
       assertThat(harness.getEngine().getNodeReclaimingBytes()).isZero();
       assertThat(harness.export(new PartitionId(0, 2))).isNotEmptyDirectory();
+    }
+  }
+
+  /** The export needs about 19 MB, and the disk has 21 MiB above the write reserve. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "an export over 8 MiB must leave 32 MiB above the reserve until it has failed 16 times",
+      withExceptions = AssertionError.class)
+  void largerExportThatFitsAboveTheWriteReserveSucceedsAtOnce(@TempDir Path directory)
+      throws IOException {
+    try (EngineHarness harness =
+        new EngineHarness(
+            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            EngineHarness.createSettings(DOCUMENT_COUNT))) {
+      for (int number = 0; number < DOCUMENT_COUNT; number++) {
+        harness.index(Integer.toString(number), createSource(number));
+      }
+      harness.reopen(harness.writeCheckpoint());
+      freeDiskBytes = 85 << 20;
+
+      CompletableFuture<Void> export =
+          harness
+              .getEngine()
+              .exportLeavingReserve(Map.of(EngineHarness.PARTITION, harness.createDirectoryName()));
+      harness.await(export.exceptionally(_ -> null));
+
+      assertThat(export).isCompleted();
     }
   }
 

@@ -3,7 +3,9 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -21,6 +23,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work that ends each node that runs it is not passed on to all of them, nor resumed for ever. */
 final class CrashSpreadScenarioTest {
@@ -146,6 +149,92 @@ final class CrashSpreadScenarioTest {
     scenario.cluster.waitUntilSettled();
     scenario.createSnapshot("second");
     scenario.assertRestorable("second");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first loss looks like any other crash, so the search goes to a second voter",
+      withExceptions = AssertionError.class)
+  void searchLeavesAMajorityOfThreeVoters() {
+    SimulatedCluster cluster = SimulatedCluster.start(1, 8, SimulationSettings.DEFAULT);
+    NodeClient.connectToController(cluster)
+        .createIndex(
+            INDEX_NAME,
+            "{'partitions_per_generation': 1, 'number_of_replicas': 2}",
+            Listing.MAPPING);
+    cluster.waitUntilSettled();
+    Set<SimulatedNode> affectedNodes =
+        interceptSearches(cluster, Integer.MAX_VALUE, SimulatedNode::crash);
+    NodeClient client = connectOutsideShard(cluster);
+
+    client.awaitStatus(client.startSearch(INDEX_NAME));
+
+    assertThat(affectedNodes).as("voters that the search ended").hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a task repeats every search that gets 429, for 10 minutes",
+      withExceptions = AssertionError.class)
+  void searchOfATaskEndsAtMostTwoReplicas() {
+    SimulatedCluster cluster = startClusterWithSevenCopies();
+    NodeClient client = connectOutsideShard(cluster);
+    client.executeBulk(
+        JobFixture.listIds().stream()
+            .map(id -> NodeClient.createIndexRequest(INDEX_NAME, id, "{'value':0}"))
+            .toArray(WriteRequest[]::new));
+    cluster
+        .getSimulator()
+        .waitFor(
+            client
+                .node()
+                .getClusterNode()
+                .getJobService()
+                .startJob(
+                    JobFixture.createRequest(new JobAction.Delete(), Long.MAX_VALUE),
+                    () -> INDEX_NAME,
+                    new JobService.Options(
+                        /* requestsPerSecond= */ 5, /* waitsForCompletion= */ false)));
+    cluster.getSimulator().runFor(Duration.ofSeconds(2));
+
+    Set<SimulatedNode> affectedNodes =
+        interceptSearches(cluster, Integer.MAX_VALUE, SimulatedNode::crash);
+    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+
+    assertThat(affectedNodes).as("replicas that the task ended").hasSizeBetween(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an interrupted upload is repeated up to 100 times without progress",
+      withExceptions = AssertionError.class)
+  void uploadEndsItsNodeNoMoreOftenThanASnapshotEndsControllers() {
+    SnapshotScenario scenario = new SnapshotScenario(1);
+    scenario.createWideIndex(/* replicaCount= */ 0);
+    SimulatedNode uploader = scenario.getOtherNodes().getFirst();
+    var uploads =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.typeName().equals("snapshot.upload")
+                        && message.toHost().equals(uploader.getName()));
+    SnapshotJob job = scenario.startSnapshot("first", "wide");
+    BooleanSupplier hasEnded = () -> !scenario.cluster.getNewestMap().isSnapshotJobActive(job.id());
+    int crashCount = 0;
+    for (; crashCount < 20; crashCount++) {
+      int heldCount = uploads.getHeldCount();
+      scenario.simulator.waitUntil(
+          () -> uploads.getHeldCount() > heldCount || hasEnded.getAsBoolean());
+      if (hasEnded.getAsBoolean()) {
+        break;
+      }
+      uploader.crash();
+      uploader.ensureRunning();
+    }
+
+    assertThat(crashCount).as("crashes of the uploading node").isBetween(1, 11);
   }
 
   /** Seven voters keep their majority after three losses. */
