@@ -17,4 +17,4 @@
 
 **Not covered.** A difference that is found in the last second before the swap, or later. A result that is replaced while there is no controller. A task's node whose clock is over 10 s ahead of the leader's.
 
-**Tests.** `DisputedReplicaScenarioTest.liveReindexDoesNotSwapInTheValuesOfAMinority` and `liveReindexSucceedsOnceAMinorityIsReplaced`.
+**Tests.** `DisputedReplicaScenarioTest.liveReindexDoesNotSwapInTheValuesOfAMinority` and `liveReindexSucceedsOnceAMinorityIsReplaced`. `liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound` shows a difference that no comparison finds before the swap, and is expected to fail.

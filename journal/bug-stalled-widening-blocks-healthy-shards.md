@@ -30,7 +30,8 @@ It has no fraction yet, because only writes that both definitions accept pass be
 | Abandon the change | A shard may have applied it, and one epoch must not name two schemas. |
 
 A search still gets 503 while an index's change to a new feature version is stalled, because the shards then store and count by different rules,
-and while the metadata group has no majority to confirm.
+and while the metadata group has no majority to confirm. `UpgradeScenarioTest.searchSucceedsWhileAShardLacksTheNewFeatureVersion` and
+`SchemaStallScenarioTest.searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority` show both, and are expected to fail.
 
 ## Cost
 

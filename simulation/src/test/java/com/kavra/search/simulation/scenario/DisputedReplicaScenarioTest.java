@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The three voters of a shard have different versions of one document. */
 final class DisputedReplicaScenarioTest {
@@ -76,6 +77,28 @@ final class DisputedReplicaScenarioTest {
     assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
   }
 
+  /** The task API renders a cancelled job without an error as cancelled "by user request". */
+  @Test
+  @ExpectedToFail(
+      value = "a job's state has no reason for its cancellation",
+      withExceptions = AssertionError.class)
+  void liveReindexOfADisputedSourceReportsWhyItWasCancelled() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId source = createIndexOfOnePartition(shop);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.5));
+
+    disputeDocument(shop.cluster, source);
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.cluster.getNewestMap().getJobs())
+        .singleElement()
+        .matches(job -> job.state().isCancelled())
+        .extracting(job -> job.state().toString())
+        .asString()
+        .contains("differ");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void liveReindexDoesNotSwapInTheValuesOfAMinority(int wrongNodeIndex) {
@@ -99,6 +122,33 @@ final class DisputedReplicaScenarioTest {
         shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
     shop.simulator.runFor(Duration.ofSeconds(90));
     shop.waitUntilTasksEnd();
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the swap does not wait for a comparison of the source's copies",
+      withExceptions = AssertionError.class)
+  void liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    ShardId source = createIndexOfOnePartition(shop);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    shop.client.executeBulk(ShopFixture.createWrite(ShopFixture.ALIAS, 1, /* value= */ 2));
+    shop.cluster.waitUntilSettled();
+    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
+    ShardEngine engine = getEngine(shop.client.node(), source);
+    DocumentState other = engine.getDocumentState(Scenario.PARTITION, "id-1");
+    engine.putDocumentState(
+        Scenario.PARTITION,
+        new DocumentState("id-10", other.version(), other.sequenceNumber(), other.source(), 0),
+        FeatureVersion.LATEST);
+
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 5));
+    shop.waitUntilTasksEnd();
+    shop.simulator.waitFor(
+        shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
+    shop.simulator.runFor(Duration.ofSeconds(15));
 
     assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
@@ -212,6 +213,39 @@ final class RollbackScenarioTest {
       new NodeClient(cluster, outdated).runRecovery();
       writeDocuments(outdated, 1);
     }
+  }
+
+  @Test
+  void logBesideADamagedCheckpointKeepsItsWrites() {
+    assertWritesSurviveDamagedCheckpoints(/* isDiskFull= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica without space for a peer's checkpoint reports an empty log",
+      withExceptions = AssertionError.class)
+  void logOnAFullDiskDoesNotCountAsEmpty() {
+    assertWritesSurviveDamagedCheckpoints(/* isDiskFull= */ true);
+  }
+
+  /** Only the log of the intact voter has the second version of {@code id-2}. */
+  private void assertWritesSurviveDamagedCheckpoints(boolean isDiskFull) {
+    writeDocuments(intact, 200);
+    simulator.runFor(Duration.ofSeconds(5));
+    rollBackLastSecondWithoutPeers(/* isRebooted= */ true);
+    DiskImage.capture(intact.getDataDirectory().resolve("member/groups/shard-0/checkpoints"))
+        .damageFiles("")
+        .restore();
+    if (isDiskFull) {
+      intact.getMachine().fillDisk(/* freeBytes= */ 3 << 10);
+    }
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofMinutes(1));
+    intact.getMachine().freeDisk();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    ShardEngine engine = outdated.getReplicas().getFirst().getStateMachine().getEngine();
+    assertThat(engine.getDocumentState(Scenario.PARTITION, "id-2").version()).isEqualTo(2);
   }
 
   @Test

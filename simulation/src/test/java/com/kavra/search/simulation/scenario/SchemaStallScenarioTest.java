@@ -250,6 +250,35 @@ final class SchemaStallScenarioTest {
     assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only a metadata majority can confirm that the change is still unpublished",
+      withExceptions = AssertionError.class)
+  void searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority() {
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertSearchSucceedsWithoutAMetadataMajority();
+  }
+
+  @Test
+  void searchSucceedsWithoutAMetadataMajority() {
+    assertSearchSucceedsWithoutAMetadataMajority();
+  }
+
+  private void assertSearchSucceedsWithoutAMetadataMajority() {
+    var _ =
+        cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    (message.typeName().startsWith("raft.")
+                            || message.typeName().equals("group.applied_indexes"))
+                        && message.body().toString().contains(MetadataReplica.GROUP_ID.toString()));
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"MAPPING", "ANALYZER"})
   void requestsSucceedForAsLongAsAShardLacksTheChange(Kind kind) {

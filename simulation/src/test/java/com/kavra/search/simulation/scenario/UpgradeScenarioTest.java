@@ -10,12 +10,15 @@ import com.google.common.jimfs.Jimfs;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.io.IOException;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Finalizes an upgrade from feature version 3 or 4, with a crash or a cut at each of its steps. */
 final class UpgradeScenarioTest {
@@ -162,6 +166,31 @@ final class UpgradeScenarioTest {
     assertThat(readStoredVersions(scenario)).containsExactly(V3);
     stores.release();
     assertFinalizes(scenario);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "shards at different feature versions store and count by different rules",
+      withExceptions = AssertionError.class)
+  void searchSucceedsWhileAShardLacksTheNewFeatureVersion() {
+    Scenario scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(V4));
+    NodeClient client = NodeClient.connectToController(scenario.cluster);
+    Hold stall =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.body()
+                            instanceof
+                            ShardMessages.CommandRequest(ShardId shardId, ShardCommand command)
+                        && command instanceof ShardCommand.ChangeSchema
+                        && client.node().findReplica(shardId) == null);
+    scenario.getAdmin().finalizeUpgrade();
+    scenario.simulator.waitUntil(
+        () -> stall.getHeldCount() > 0 && Step.FIRST_SHARD_UPGRADED.isReached(scenario));
+
+    assertThat(client.awaitStatus(client.startSearch(SimulatedCluster.INDEX_NAME))).isEqualTo(200);
   }
 
   @Test
