@@ -204,3 +204,18 @@ Release 0.4.0 (06c55b07) and 0ea1a510 alternated, three times each, on an idle 3
 The bulk load stored 35,270, 44,827 and 44,618 listings a second before, and 44,609, 48,589 and 52,562 after. No search failed, and every answer check passed.
 
 A search takes 20 to 26% more CPU by the medians, and 18,000 a second no longer meets 50 ms. The likely cause is the [counting round](statistics-of-the-documents.md) of each scored search; no fix was measured by itself.
+
+### With earlier shedding and the later fixes
+
+The same command and kind of machine, for the commit "Give the held script a new value, as the simulation's checker requires":
+
+| Searches a second | Release | Search p50, ms | Search p99, ms | Searches with 429, % | Write p99, ms | CPU a search, µs | Of that on shards |
+|---|---|---|---|---|---|---|---|
+| 12,000 | 0.4.0 | 1.2, 1.2, 1.7 | 5.6, 5.8, 7.9 | 0 | 14.6, 13.5, 17.0 | 618, 620, 682 | 223, 237, 265 |
+| 12,000 | 0.5.0 | 9.0, 10.5, 9.9 | 31.0, 35.6, 32.0 | 0 | 27.9, 27.4, 28.2 | 829, 782, 847 | 437, 410, 445 |
+| 18,000 | 0.4.0 | 2.8, 4.8, 5.5 | 12.1, 22.1, 18.3 | 0 | 24.8, 30.5, 30.7 | 544, 574, 566 | 237, 267, 266 |
+| 18,000 | 0.5.0 | 28.9, 35.3, 36.4 | 114, 170, 96 | 7.7, 12.9, 22.9 | 31.4, 38.7, 38.4 | 705, 732, 825 | 384, 398, 437 |
+
+The bulk load stored 45,528, 47,400 and 44,479 listings a second before, and 49,065, 48,473 and 46,539 after. In the last run at 18,000, 0.3% of the writes got 429.
+
+A search takes 29 to 34% more CPU by the medians. **At 18,000 a second the nodes now refuse searches that the earlier commit answered, and p99 is no better.** We did not separate the new polls from the earlier shedding.

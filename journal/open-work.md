@@ -10,7 +10,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Crashes, stalls and health
 
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
-- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` passed three runs of three, and needs five on the final code. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
+- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` passed four completed runs of four, and needs five on the final code. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
@@ -18,10 +18,12 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Before the release
 
-- **Scored searches cost [20 to 26% more CPU](cost-of-fixes.md#release-050),** and the main job misses 50 ms at 18,000 a second. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
+- **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 8 to 23% 429s. Shedding was tuned on 2 cores, and may refuse too early on larger nodes. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
 - Add the fixtures of format 5, once no format changes any more.
-- Not run on this code: the long fault tests, the power losses, the roll from 0.3.0 or from an unfinalized 0.4.0, and `RollingUpgradeIT` 20 times in a row.
+- The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
+- Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
+- A deletion of an alias's write index that starts just after its other index has lost its majority stalls writes to the former. With no free byte on any disk, `DELETE` of an index gets 503, as in 0.4.0.
 - The history of scores (`IndexHistory`) has pauses and restarts, but no network cut, which needs `ProxiedCluster`.
 - The simulation's combined operations meet no random network faults.
 - Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
