@@ -1,4 +1,4 @@
-# A log on a full disk counts as empty for a rebooted voter
+# A log on a full disk counted as empty for a rebooted voter
 
 **Found by** the project's own records, and confirmed in the simulation.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A has no space for a peer's checkpoint, so `ReplicaReconciler` marks it for replacement. `LogPositionExchange` then answers with an empty log, and B stops withholding its vote.
 
-**Open.** No fix was tried. Such a replica could answer 503, like [an unreadable one](bug-unreadable-log-counts-as-empty.md).
+**Fix.** Such a replica answers 503, like [an unreadable one](bug-unreadable-log-counts-as-empty.md).
 
-**Test.** `RollbackScenarioTest.logOnAFullDiskDoesNotCountAsEmpty` is expected to fail. `logBesideADamagedCheckpointKeepsItsWrites` is the same case with free space.
+**Cost.** If both other voters reboot meanwhile, the shard waits until that disk has space, or an operator recovers it.
+
+**Test.** `RollbackScenarioTest.logOnAFullDiskDoesNotCountAsEmpty` failed without the fix. `logBesideADamagedCheckpointKeepsItsWrites` is the same case with free space.

@@ -22,3 +22,5 @@ The operator starts the tasks again. They report `canceled`, and the log of the 
 ## Test
 
 `RecoveryOverlapScenarioTest.liveReindexDoesNotSwapInARecoveredDestination` and `CombinedOperationsScenarioTest`.
+
+The tester's script sometimes fails its set-up with "the source lacks an update". In each failed run that we examined, the task had swapped the alias before the script killed the destination's voters, so the count got 503.

@@ -414,3 +414,16 @@ All 167 ran, several at a time, and 157 passed: 132 on a5e19217, and 25 on ddb4d
 | Four that need Ratis | Missed their set-up, because it was removed |
 | Disconnect of a scroll | Missed its set-up with a 429, as [before](#scripts-of-earlier-bugs) |
 | Snapshot in a rolling restart; SIGTERM during requests; JavaScript bulk helper | Missed their set-up on saturated cores |
+
+## Release 0.5.0
+
+All runs shared one machine with other tests, at a load of up to 110 on 32 cores. None is of the final code.
+
+| Code | Run | Result |
+|---|---|---|
+| 75c3c333 | The four long cases of `FaultToleranceIT`, with seed 2 and 40 faults where that is an option. They include power losses that drop unsynced data. | Passed. A run with the default of 500 faults was stopped after a minute, for lack of time. |
+| 75c3c333 | `SnapshotFaultIT`, `LostMajorityIT`, `JobFaultIT`, `ToolsIT` without Python, and `LastingFaultTest` with 200 seeds | Passed |
+| Later | `RollingUpgradeIT` from 0.3.0, and from an unfinalized 0.4.0 | Passed once each |
+| Later | `RollingUpgradeIT` from 0.4.0, in four parallel series of five | Passed 20 times |
+| Later | 84 scripts of the bugs of 0.2.0, without those of overload | All passed but that of the expelled majority. Those of overload passed in another run, one after a failed set-up. |
+| Various | Seven histories of independent testers and fixers | Six had no violation; one of them took 119.6 s to settle. The seventh did not settle within 120 s at a load over 100, and had six reports that the tester attributed to the checker, which mishandles a 500 before a later item of the same id. |

@@ -79,8 +79,8 @@ final class ReplicaReconciler {
     boolean open;
     boolean needsReplacement;
 
-    /** Whether read errors alone are the reason for {@link #needsReplacement}. They may end. */
-    boolean isOnlyUnreadable;
+    /** Whether only read errors or a full disk caused {@link #needsReplacement}. Both may end. */
+    boolean mayHaveIntactLog;
 
     boolean hasDamagedCheckpoint;
     int readFailureCount;
@@ -134,11 +134,12 @@ final class ReplicaReconciler {
   /**
    * Returns whether this node has or will create a usable log of the group. That includes a log for
    * which the peers refuse a checkpoint: it is the evidence that they lack committed entries. It
-   * also includes an unreadable log, which may hold the only copy of such entries.
+   * also includes a log that is unreadable or on a full disk, which may hold the only copy of such
+   * entries.
    */
   boolean mayOpenReplica(GroupId groupId) {
     Replica replica = replicas.get(groupId);
-    return replica != null && (!replica.needsReplacement || replica.isOnlyUnreadable);
+    return replica != null && (!replica.needsReplacement || replica.mayHaveIntactLog);
   }
 
   List<GroupId> getUnusableReplicas() {
@@ -194,7 +195,7 @@ final class ReplicaReconciler {
         replica.transition.thenCompose(
             _ -> {
               replica.needsReplacement = true;
-              replica.isOnlyUnreadable = false;
+              replica.mayHaveIntactLog = false;
               return closeReplica(groupId, replica);
             });
     return CompletableFuture.allOf(stored, replica.transition);
@@ -357,12 +358,13 @@ final class ReplicaReconciler {
     List<Throwable> causes = Throwables.getCausalChain(failure);
     replica.readFailureCount +=
         causes.stream().anyMatch(UnreadableLogException.class::isInstance) ? 1 : 0;
-    if (lacksSpace || causes.stream().anyMatch(CorruptLogException.class::isInstance)) {
+    if (causes.stream().anyMatch(CorruptLogException.class::isInstance)) {
       replica.needsReplacement = true;
-      replica.isOnlyUnreadable = false;
-    } else if (!replica.needsReplacement && replica.readFailureCount >= MAX_READ_FAILURE_COUNT) {
+      replica.mayHaveIntactLog = false;
+    } else if (!replica.needsReplacement
+        && (lacksSpace || replica.readFailureCount >= MAX_READ_FAILURE_COUNT)) {
       replica.needsReplacement = true;
-      replica.isOnlyUnreadable = true;
+      replica.mayHaveIntactLog = true;
     }
     replica.hasDamagedCheckpoint =
         causes.stream().anyMatch(CorruptCheckpointException.class::isInstance);

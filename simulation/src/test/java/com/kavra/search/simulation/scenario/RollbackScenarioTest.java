@@ -221,9 +221,6 @@ final class RollbackScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica without space for a peer's checkpoint reports an empty log",
-      withExceptions = AssertionError.class)
   void logOnAFullDiskDoesNotCountAsEmpty() {
     assertWritesSurviveDamagedCheckpoints(/* isDiskFull= */ true);
   }
