@@ -9,8 +9,10 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
+- **`AllAccountsIT` [ends a node](bug-all-accounts-exhaust-heap.md) on idle cores.** It needs a fix, and then five passes.
+- The repair on scarce disks refuses no write, but did not reach green health within its script in the last two runs.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
-- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. `AllAccountsIT` passed four completed runs of four, and needs five on the final code. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
+- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
