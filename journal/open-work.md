@@ -9,6 +9,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
+- **The roll from 0.3.0 failed in one of four runs:** a write got 429, "no space for 73 bytes". That is the symptom of [resent backlogs](bug-stale-rejections-fill-send-queue.md), which leaders of 0.3.0 and 0.4.0 still cause, but the cause was not confirmed. The test is unchanged, and runs only with `--long`. If old leaders are the cause, the roll from 0.4.0 can fail too.
 - **`AllAccountsIT` [ends a node](bug-all-accounts-exhaust-heap.md) on idle cores.** It needs a fix, and then five passes.
 - The repair on scarce disks refuses no write, but did not reach green health within its script in the last two runs.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
