@@ -1,10 +1,13 @@
-# A stored date depends on the JDK's time zone data
+# A stored date depended on the JDK's time zone data
 
-- **Found by:** a review of the project's records. It is open, and was not shown on processes with two JDKs.
-- **Symptom:** A date with a zone name is refused by a JDK that lacks the zone, and has another instant on one with other rules. Replicas, or a replay after an update, can then differ.
-- **Cause:** Each replica parses the source, and `DateFormat` resolves names through the JDK.
-- **Options,** none of them built:
+- **Found by:** a review of the project's records. It was not shown on processes with two JDKs.
+- **Symptom:** A date with a zone name was refused by a JDK that lacks the zone, and had another instant on one with other rules. Replicas, or a replay after an update, could then differ.
+- **Cause:** Each replica parses the source, and `DateFormat` resolved names through the JDK.
+- **Fix:** A date field that is mapped at feature version 5 resolves them by `BundledTimeZones`, the IANA database 2026e in ThreeTen-Backport. A test pins that release.
+- **Rejected:**
   - Adding the zones to the JDK's fingerprint makes most patch releases of the JDK need an override, also for users who write no zone name.
-  - A bundled table must be fixed for each index, whose dates then miss later changes of the law.
   - The coordinator could log the instant beside the source, but a move parses stored sources again, so it must be stored with the document.
-- **Test:** `TimeZoneDataTest` registers a zone, as an update would, and is expected to fail.
+  - Replacing the JDK's provider for the process changes the replay of older entries.
+- **Cost:** A library of 0.5 MB. Dates miss later changes of the law until a feature version brings a newer database. The JDK's own `SystemV/` zones are refused.
+- **Not covered:** Earlier fields keep the JDK's data, since moves parse their sources again. A bound of a `range` on such a field has the bundled data. The pattern letters `z` and `v` find the zone of an abbreviation in the JDK's locale data.
+- **Tests:** `TimeZoneDataTest` registers a zone, as an update would; its case for an earlier field is expected to fail. `DateRulesScenarioTest.inferredDateFieldUsesTheBundledTimeZones`.

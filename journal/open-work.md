@@ -22,7 +22,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Before the release
 
 - **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 8 to 23% 429s. Shedding was tuned on 2 cores, and may refuse too early on larger nodes. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
-- Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) has only a unit test, and no fix was built.
+- Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
 - Add the fixtures of format 5, once no format changes any more.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.

@@ -1,5 +1,6 @@
 package com.kavra.search.model.mapping;
 
+import java.time.LocalDateTime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.HOUR_OF_DAY;
@@ -64,6 +65,10 @@ public final class DateFormat {
   static final DateFormat DEFAULT =
       new DateFormat(new Key(DEFAULT_PATTERN, /* readsWeekDates= */ false));
 
+  /** {@link #DEFAULT} with the rules of version 5. */
+  static final DateFormat VERSION_5_DEFAULT =
+      new DateFormat(new Key(VERSION_5_MARKER + DEFAULT_PATTERN, /* readsWeekDates= */ false));
+
   /** No language, and a region whose weeks start on Monday. */
   private static final Locale ISO_WEEK_LOCALE = Locale.forLanguageTag("und-DE");
 
@@ -86,12 +91,13 @@ public final class DateFormat {
                             ? findVersion5Alternative(name, key.readsWeekDates()).stream()
                             : Stream.empty(),
                         Stream.of(compileAlternative(name, key.readsWeekDates()))))
+            .map(alternative -> hasVersion5Rules && alternative instanceof CalendarText text ? text.withBundledZones() : alternative)
             .toList();
   }
 
   /**
    * Returns a user's {@code pattern} in a form that carries the rules of {@code version}, also to
-   * another node. Version 5 reads every text that version 4 reads, and some more.
+   * another node. Version 5 reads more texts than version 4, and has {@link BundledTimeZones}.
    */
   public static String selectRules(String pattern, FeatureVersion version) {
     return version.isAtLeast(FeatureVersion.V5) && !pattern.startsWith(VERSION_5_MARKER)
@@ -99,11 +105,17 @@ public final class DateFormat {
         : pattern;
   }
 
-  /** Returns whether version 5 reads other texts under {@code pattern} than version 4. */
+  /** Returns whether version 5 may read a text under {@code pattern} differently from version 4. */
   static boolean dependsOnRules(String pattern) {
     return Splitter.on("||")
         .splitToStream(pattern)
-        .anyMatch(name -> findVersion5Alternative(name, /* readsWeekDates= */ false).isPresent());
+        .anyMatch(name -> findVersion5Alternative(name, /* readsWeekDates= */ false).isPresent() || readsZoneNames(name));
+  }
+
+  private static boolean readsZoneNames(String name) {
+    return findNamedAlternative(name) == null
+        ? DatePatternChecker.hasZoneName(name)
+        : NamedDateFormats.isIsoFormat(name);
   }
 
   /** Throws an {@link IllegalArgumentException} unless a user's {@code pattern} compiles. */
@@ -299,8 +311,16 @@ public final class DateFormat {
   }
 
   private record CalendarText(
-      DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate)
+      DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate, boolean usesBundledZones)
       implements Alternative {
+    CalendarText(DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate) {
+      this(parser, printer, isWeekDate, /* usesBundledZones= */ false);
+    }
+
+    CalendarText withBundledZones() {
+      return new CalendarText(parser, printer, isWeekDate, /* usesBundledZones= */ true);
+    }
+
     @Override
     public @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone) {
       Long instant =
@@ -316,15 +336,18 @@ public final class DateFormat {
         return null;
       }
       try {
-        ZoneId zone = fields.query(TemporalQueries.zone());
-        return ZonedDateTime.of(
+        LocalDateTime time = LocalDateTime.of(
                 isWeekDate ? getWeekDate(fields) : getDate(fields),
                 LocalTime.of(
                     getField(fields, HOUR_OF_DAY, roundUp ? 23 : 0),
                     getTimeField(fields, text, MINUTE_OF_HOUR, roundUp),
                     getTimeField(fields, text, SECOND_OF_MINUTE, roundUp),
-                    getTimeField(fields, text, MILLI_OF_SECOND, roundUp) * 1_000_000),
-                Objects.requireNonNullElse(zone, defaultZone))
+                    getTimeField(fields, text, MILLI_OF_SECOND, roundUp) * 1_000_000));
+        ZoneId zone = fields.query(TemporalQueries.zone());
+        if (zone != null && usesBundledZones) {
+          zone = BundledTimeZones.resolveOffset(zone, time);
+        }
+        return time.atZone(Objects.requireNonNullElse(zone, defaultZone))
             .toInstant()
             .toEpochMilli();
       } catch (DateTimeException | ArithmeticException _) {

@@ -58,6 +58,10 @@ final class DatePatternChecker {
     return hasAny.test("Y") && hasAny.test("w") && !hasAny.test("yuQqMLdDWF");
   }
 
+  static boolean hasZoneName(String pattern) {
+    return createLetterTest(pattern).test("Vvz");
+  }
+
   static boolean hasWeekBasedYear(String pattern) {
     return createLetterTest(pattern).test("Y");
   }

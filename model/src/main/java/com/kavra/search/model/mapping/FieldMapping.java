@@ -54,7 +54,7 @@ public record FieldMapping(
 
   /** See {@link FieldOptions#withDateRules}. */
   public FieldMapping withDateRules(FeatureVersion version) {
-    FieldOptions versioned = options.withDateRules(version);
+    FieldOptions versioned = type == FieldType.DATE ? options.withDateRules(version) : options;
     return versioned == options
         ? this
         : new FieldMapping(ordinal, name, type, versioned, parentName);
@@ -63,7 +63,7 @@ public record FieldMapping(
   public DateFormat getDateFormat() {
     String pattern = options.getVersionedFormat();
     if (pattern == null) {
-      return DateFormat.DEFAULT;
+      return options.hasVersion5Dates() ? DateFormat.VERSION_5_DEFAULT : DateFormat.DEFAULT;
     }
     return options.readsWeekDates()
         ? DateFormat.withWeekDates(pattern)

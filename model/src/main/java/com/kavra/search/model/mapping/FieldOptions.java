@@ -70,6 +70,7 @@ public final class FieldOptions {
   private final @Nullable String normalizer;
   private final List<String> copyTargets;
   private final int positionGap;
+  private final boolean hasVersion5Dates;
   private final boolean coerces;
   private final boolean isRankFeature;
   private final boolean isInferred;
@@ -81,8 +82,9 @@ public final class FieldOptions {
     ignoreAbove = findParameter("ignore_above", JsonNode::asInt);
     scalingFactor = findParameter("scaling_factor", JsonNode::asDouble);
     format = findParameter("format", JsonNode::asString);
+    hasVersion5Dates = parameters.has(VERSION_5_DATES);
     versionedFormat =
-        format != null && parameters.has(VERSION_5_DATES)
+        format != null && hasVersion5Dates
             ? DateFormat.selectRules(format, FeatureVersion.V5)
             : format;
     normalizer = findParameter("normalizer", JsonNode::asString);
@@ -260,11 +262,11 @@ public final class FieldOptions {
         : this;
   }
 
-  /** Returns these options for a new field or a search of feature version {@code version}. */
+  /** Returns these options of a date for a new field or a search of feature version {@code version}. */
   public FieldOptions withDateRules(FeatureVersion version) {
-    return format != null
+    return !hasVersion5Dates
             && version.isAtLeast(FeatureVersion.V5)
-            && DateFormat.dependsOnRules(format)
+            && (format == null || DateFormat.dependsOnRules(format))
         ? new FieldOptions(parameters.deepCopy().put(VERSION_5_DATES, true))
         : this;
   }
@@ -272,6 +274,10 @@ public final class FieldOptions {
   /** Returns {@link #getFormat} after {@link DateFormat#selectRules}. */
   public @Nullable String getVersionedFormat() {
     return versionedFormat;
+  }
+
+  boolean hasVersion5Dates() {
+    return hasVersion5Dates;
   }
 
   boolean readsWeekDates() {

@@ -45,11 +45,17 @@ final class NamedDateFormats {
 
   private NamedDateFormats() {}
 
+  /** Returns whether the format called {@code name} reads any precision, and a zone's name. */
+  static boolean isIsoFormat(String name) {
+    return Set.of("date_optional_time", "date_optional_time_nanos", "date_time")
+        .contains(name.substring(name.startsWith(STRICT_PREFIX) ? STRICT_PREFIX.length() : 0));
+  }
+
   /** Returns the format called {@code name}, or null if there is none. */
   static @Nullable Formatters findFormatters(String name) {
     boolean isStrict = name.startsWith(STRICT_PREFIX);
     String baseName = name.substring(isStrict ? STRICT_PREFIX.length() : 0);
-    if (Set.of("date_optional_time", "date_optional_time_nanos", "date_time").contains(baseName)) {
+    if (isIsoFormat(name)) {
       return new Formatters(
           isStrict ? STRICT_ISO_PARSER : createIsoParser(/* isStrict= */ false),
           compilePattern(DATE_TIME));

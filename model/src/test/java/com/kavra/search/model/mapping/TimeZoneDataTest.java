@@ -1,5 +1,13 @@
 package com.kavra.search.model.mapping;
 
+import com.google.common.collect.Sets;
+import java.time.ZoneId;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.BeforeAll;
+import java.time.Instant;
+import org.junit.jupiter.params.provider.NullSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.FeatureVersion;
@@ -16,21 +24,53 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each replica parses a stored date itself, so the result must not depend on its JDK. */
 final class TimeZoneDataTest {
   private static final String NEW_ZONE = "America/Added_By_An_Update";
+  private static final String LOCAL_TIME = "2026-03-05T07:08:09";
+
+  @BeforeAll
+  static void addZoneToTheJdk() {
+    ZoneRulesProvider.registerProvider(new UpdatedZones());
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"strict_date_time_no_millis", "date_time_no_millis", "date_optional_time", "strict_date_time", "epoch_second||uuuu-MM-dd'T'HH:mm:ssVV", "uuuu-MM-dd'T'HH:mm:ssz", "8uuuu-MM-dd'T'HH:mm:ssVV"})
+  void zoneThatAnUpdateOfTheJdkAddsIsRefusedAsBefore(@Nullable String pattern) {
+    DateFormat format = createFormat(pattern, FeatureVersion.LATEST);
+
+    assertThat(format.parseMillis(LOCAL_TIME + "Europe/Paris", /* roundUp= */ false))
+        .isEqualTo(Instant.parse("2026-03-05T06:08:09Z").toEpochMilli());
+    assertThat(format.matches(LOCAL_TIME + NEW_ZONE)).isFalse();
+  }
 
   @Test
   @ExpectedToFail(
-      value = "zone names are resolved by the JDK",
+      value = "a field of feature version 4 resolves zone names by the JDK",
       withExceptions = AssertionError.class)
-  void storedDateHasOneOutcomeBeforeAndAfterAnUpdateOfTheZones() {
-    DateFormat format =
-        DateFormat.forPattern(
-            DateFormat.selectRules("strict_date_time_no_millis", FeatureVersion.LATEST));
-    String text = "2026-03-05T07:08:09" + NEW_ZONE;
-    boolean wasAccepted = format.matches(text);
+  void fieldOfFeatureVersion4RefusesAZoneThatAnUpdateOfTheJdkAdds() {
+    assertThat(createFormat(null, FeatureVersion.V4).matches(LOCAL_TIME + NEW_ZONE)).isFalse();
+  }
 
-    ZoneRulesProvider.registerProvider(new UpdatedZones());
+  @ParameterizedTest
+  @ValueSource(strings = {"2021-03-28T02:30:00Europe/Paris", "2021-10-31T02:30:00Europe/Paris", "2018-11-04T00:00:00America/Sao_Paulo", "2011-12-30T12:00:00Pacific/Apia", "2021-01-01T00:00:00UTC", "2021-01-01T00:00:00GMT+05:30", "2021-01-01T00:00:00+02:00"})
+  void gapsOverlapsAndFixedZonesHaveTheInstantsOfVersion4(String text) {
+    assertThat(createFormat(null, FeatureVersion.LATEST).parseMillis(text, /* roundUp= */ false))
+        .isEqualTo(createFormat(null, FeatureVersion.V4).parseMillis(text, /* roundUp= */ false));
+  }
 
-    assertThat(format.matches(text)).isEqualTo(wasAccepted);
+  /** The JDK parses the names, so it must know each bundled one. */
+  @Test
+  void everyBundledZoneIsKnownToTheJdk() {
+    assertThat(ZoneId.getAvailableZoneIds()).containsAll(Sets.difference(org.threeten.bp.ZoneId.getAvailableZoneIds(), BundledTimeZones.EXCLUDED_ZONE_IDS));
+  }
+
+  @Test
+  void bundledDatabaseIsThatOfFeatureVersion5() {
+    assertThat(org.threeten.bp.zone.ZoneRulesProvider.getVersions("Europe/Paris")).containsOnlyKeys("2026egtz");
+  }
+
+  private static DateFormat createFormat(@Nullable String pattern, FeatureVersion version) {
+    FieldOptions options = pattern == null ? FieldOptions.DEFAULTS : FieldOptions.DEFAULTS.withFormat(pattern);
+    return new FieldMapping(0, "day", FieldType.DATE, options, null).withDateRules(version).getDateFormat();
   }
 
   private static final class UpdatedZones extends ZoneRulesProvider {
