@@ -21,6 +21,7 @@ public sealed interface OperationOutcome {
   int SUCCESS_TAG = 1;
   int MAPPING_REQUIRED_TAG = 2;
   int SUCCESS_WITH_SOURCE_TAG = 3;
+  int INFERENCE_FAILED_TAG = 4;
 
   Codec<OperationOutcome> CODEC = Codec.of(OperationOutcome::write, OperationOutcome::read);
 
@@ -48,6 +49,12 @@ public sealed interface OperationOutcome {
         Codec.ofRecord(MappingRequired.class);
   }
 
+  /**
+   * A script changed nothing, because the new fields of its result cannot be inferred. Only the
+   * coordinator knows whether an earlier write of the request maps them. Needs feature version 5.
+   */
+  record InferenceFailed(KavraException error) implements OperationOutcome {}
+
   /** Returns the answer for the client that wrote {@code id} to {@code index}. */
   default WriteOutcome toWriteOutcome(String index, String id, long primaryTerm) {
     return switch (this) {
@@ -55,7 +62,7 @@ public sealed interface OperationOutcome {
           new WriteOutcome.Success(index, id, result, version, sequenceNumber, primaryTerm, source);
       case Failure(KavraException error) ->
           new WriteOutcome.Failure(translatePrimaryTerm(error, id, primaryTerm));
-      case MappingRequired _ -> throw new IllegalStateException("the write must be sent again");
+      case MappingRequired _, InferenceFailed _ -> throw new IllegalStateException("the write must be sent again");
     };
   }
 
@@ -93,6 +100,8 @@ public sealed interface OperationOutcome {
       }
       case Failure(KavraException error) ->
           ErrorCodec.INSTANCE.write(writer.writeByte(FAILURE_TAG), error);
+      case InferenceFailed(KavraException error) ->
+ ErrorCodec.INSTANCE.write(writer.writeByte(INFERENCE_FAILED_TAG), error);
       case MappingRequired required ->
           MappingRequired.RECORD_CODEC.write(writer.writeByte(MAPPING_REQUIRED_TAG), required);
     }
@@ -108,6 +117,7 @@ public sealed interface OperationOutcome {
               reader.readVarLong(),
               tag == SUCCESS_TAG ? null : reader.readByteArray());
       case FAILURE_TAG -> new Failure(ErrorCodec.INSTANCE.read(reader));
+      case INFERENCE_FAILED_TAG -> new InferenceFailed(ErrorCodec.INSTANCE.read(reader));
       case MAPPING_REQUIRED_TAG -> MappingRequired.RECORD_CODEC.read(reader);
       default -> throw new IllegalArgumentException("unknown operation outcome tag " + tag);
     };

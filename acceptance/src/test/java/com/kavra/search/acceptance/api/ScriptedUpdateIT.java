@@ -308,7 +308,13 @@ final class ScriptedUpdateIT {
     "7, strict_allow_templates, 7",
     "11, strict_allow_templates, 2",
     "6, false_allow_templates, 7",
-    "8, strict_allow_templates, 2"
+    "8, strict_allow_templates, 2",
+    "12, true, 30",
+    "13, true, 30",
+    "14, true, 7",
+    "15, true, 7",
+    "16, true, 2",
+    "17, true, 2"
   })
   void bulkWithScriptsHasTheOutcomesOfSingleRequests(int seed, String dynamic, int idCount) {
     Random random = new Random(seed);
@@ -377,22 +383,23 @@ final class ScriptedUpdateIT {
         .containsExactly("201", "201");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a shard infers the fields of a script without those of the earlier items",
-      withExceptions = AssertionError.class)
-  void fieldOfAScriptAcceptsTheMixedArrayOfALaterScript() {
-    client.put("/mixed-script", "{\"settings\":{\"number_of_shards\":1}}").requireSuccess();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void fieldOfAScriptAcceptsTheMixedArrayOfALaterScript(int shardCount) {
+    String path = "/mixed-script-" + shardCount;
+    client.put(path, "{\"settings\":{\"number_of_shards\":%d}}".formatted(shardCount)).requireSuccess();
     String body =
         """
+        {'update':{'_id':'c'}}
+        {'script':'ctx._source.size = [36, `S`]','scripted_upsert':true,'upsert':{}}
         {'update':{'_id':'a'}}
         {'script':'ctx._source.size = `M`','scripted_upsert':true,'upsert':{}}
         {'update':{'_id':'b'}}
         {'script':'ctx._source.size = [38, `M`]','scripted_upsert':true,'upsert':{}}
         """;
 
-    assertThat(postJson("/mixed-script/_bulk", body).requireSuccess().findValuesAsString("status"))
-        .containsExactly("201", "201");
+    assertThat(postJson(path + "/_bulk", body).requireSuccess().findValuesAsString("status"))
+        .containsExactly("400", "201", "201");
   }
 
   @Test

@@ -351,6 +351,9 @@ record MappingExtension(
   private static Mapping extendMapping(
       Mapping mapping, PendingWrite write, InferenceContext inference) {
     if (write.requiredMapping != null) {
+      if (write.requiredMapping.inferenceError() != null) {
+        throw write.requiredMapping.inferenceError();
+      }
       return inference.mergeStoredFields(mapping, write.requiredMapping.additions());
     }
     Mapping extended = mapping;

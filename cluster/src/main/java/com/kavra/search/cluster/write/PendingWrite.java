@@ -114,8 +114,12 @@ final class PendingWrite {
   record Validated(
       IndexMetadata index, String id, int slot, boolean isColumnUpdate, byte[] encodedOperation) {}
 
-  /** The fields of the document that an update changes which {@code index} lacks. */
-  record RequiredMapping(IndexMetadata index, Mapping additions) {}
+  /**
+   * The fields of the document that an update changes which {@code index} lacks.
+   *
+   * @param inferenceError why the shard could infer none, in which case {@code additions} is empty
+   */
+  record RequiredMapping(IndexMetadata index, Mapping additions, @Nullable KavraException inferenceError) {}
 
   /** The fields that {@code mapping} lacks and in which the write has a fraction. */
   record FractionScan(Mapping mapping, List<String> paths) {
@@ -196,7 +200,7 @@ final class PendingWrite {
 
   /** Makes this update wait until the index has the fields of {@code additions}. */
   void requireMapping(Mapping additions) {
-    requireMapping(new RequiredMapping(getValidated().index(), additions));
+    requireMapping(new RequiredMapping(getValidated().index(), additions, null));
   }
 
   void requireMapping(RequiredMapping mapping) {

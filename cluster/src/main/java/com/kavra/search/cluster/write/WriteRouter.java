@@ -99,6 +99,12 @@ final class WriteRouter implements ShardChannel.Listener {
           }
           needsFields = true;
         }
+        case ItemResult.Finished(OperationOutcome.InferenceFailed(KavraException error)) -> {
+          if (!group.usesPendingEpoch()) {
+            write.requireMapping(new PendingWrite.RequiredMapping(validated.index(), Mapping.EMPTY, error));
+          }
+          needsFields = true;
+        }
         case ItemResult.Finished(OperationOutcome outcome)
             when group.usesPendingEpoch()
                 && PendingEpochWrites.isRefusedByPendingMapping(map, write, outcome) ->

@@ -497,8 +497,7 @@ final class OperationApplier {
       if ((write.isScriptResult || (isLive && operation.action() instanceof WriteAction.Update))
           && parsed.dynamicUpdate() != null
           && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
-        return requireMapping(
-            InferenceContext.inferStoredFields(store.getMapping(), json, budget.entryVersion()));
+        return requireInferredFields(json, budget.entryVersion());
       }
       if (unmaskedJson != null) {
         parsed =
@@ -519,6 +518,19 @@ final class OperationApplier {
     return ErrorType.TOO_LARGE.createException(
         "[%s]: a document must be at most %d bytes, but the update would make it %d",
         operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, documentBytes);
+  }
+
+  private OperationOutcome requireInferredFields(byte[] json, FeatureVersion entryVersion) {
+    try {
+      return requireMapping(InferenceContext.inferStoredFields(store.getMapping(), json, entryVersion));
+    } catch (KavraException e) {
+      if (!write.isScriptResult || !entryVersion.isAtLeast(FeatureVersion.V5)) {
+        throw e;
+      }
+      recordRefusal(e, json);
+      meter.recordUnmappedFields(operation.id(), Mapping.EMPTY.getSize());
+      return new OperationOutcome.InferenceFailed(e);
+    }
   }
 
   private OperationOutcome requireAppendedFields() {
