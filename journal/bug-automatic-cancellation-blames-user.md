@@ -1,11 +1,11 @@
-# An automatic cancellation is reported as a user's request
+# An automatic cancellation was reported as a user's request
 
 **Found by** the project's own records.
 
-**Symptom.** A live reindex that `DivergenceGuard` cancels reports `canceled: "by user request"`. Only the controller's log names the cause.
+**Symptom.** A live reindex that `DivergenceGuard` cancelled reported `canceled: "by user request"`. Only the controller's log named the cause.
 
-**Cause.** `JobState` has a flag and no reason, and `JobRenderer` prints one text for that flag.
+**Cause.** `JobState` had a flag and no reason, and `JobRenderer` printed one text for that flag.
 
-**Open.** No fix was tried. A stored reason changes the cluster map's format, and needs feature version 5.
+**Fix.** From feature version 5 on, the job's state stores a `CancellationCause`, which `canceled` shows. A recovery had the same fault, and has its own cause.
 
-**Test.** `DisputedReplicaScenarioTest.liveReindexOfADisputedSourceReportsWhyItWasCancelled` is expected to fail.
+**Tests.** `DisputedReplicaScenarioTest.liveReindexOfADisputedSourceReportsWhyItWasCancelled`, and `JobRendererTest`.

@@ -15,6 +15,4 @@
 
 **Cost.** One request a second for each source shard. A task that read only correct copies is cancelled too.
 
-**Not covered.** A difference that is found in the last second before the swap, or later. A result that is replaced while there is no controller. A task's node whose clock is over 10 s ahead of the leader's.
-
-**Tests.** `DisputedReplicaScenarioTest.liveReindexDoesNotSwapInTheValuesOfAMinority` and `liveReindexSucceedsOnceAMinorityIsReplaced`. `liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound` shows a difference that no comparison finds before the swap, and is expected to fail.
+**Tests.** `DisputedReplicaScenarioTest.liveReindexDoesNotSwapInTheValuesOfAMinority` and `liveReindexSucceedsOnceAMinorityIsReplaced`. A difference that no comparison has found has [its own fix](bug-live-reindex-skips-comparison.md).

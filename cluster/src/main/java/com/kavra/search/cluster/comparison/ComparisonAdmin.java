@@ -36,10 +36,7 @@ public record ComparisonAdmin(ClusterMapSource mapSource, ShardClient shardClien
     return askShards(
         shard ->
             shardClient
-                .execute(
-                    ShardLocation.of(shard),
-                    new ShardCommand.RequestComparison(),
-                    CommandResult.Done.class)
+.requestComparison(shard)
                 .thenCompose(_ -> shardClient.getComparisonState(shard)));
   }
 

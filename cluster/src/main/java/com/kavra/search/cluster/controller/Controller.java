@@ -323,8 +323,8 @@ final class Controller {
           // Checkpoints are numbered, and too frequent for the map's record of applied requests.
           case JobChange.Checkpoint checkpoint ->
               context.committer().commitChanges(map -> JobPlanner.planCheckpoint(map, checkpoint));
-          case JobChange.Cancel(long jobId) ->
-              commitOnce(received, map -> JobPlanner.planCancellation(map, jobId));
+          case JobChange.Cancel cancel ->
+              commitOnce(received, map -> JobPlanner.planCancellation(map, cancel));
           case JobChange.Rethrottle rethrottle ->
               commitOnce(received, map -> JobPlanner.planRethrottle(map, rethrottle));
           case JobChange.FenceSource fence ->

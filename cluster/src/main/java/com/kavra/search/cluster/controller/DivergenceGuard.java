@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.model.job.CancellationCause;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ComparisonResult;
 import com.kavra.search.model.ErrorType;
@@ -111,7 +113,7 @@ record DivergenceGuard(ControllerContext context) {
 
   private static List<MapChange> planCancellation(ClusterMap map, long jobId) {
     Job job = map.findJob(jobId);
-    return job != null && isCancellable(job) ? JobPlanner.planCancellation(map, jobId) : List.of();
+    return job != null && isCancellable(job) ? JobPlanner.planCancellation(map, new JobChange.Cancel(jobId, CancellationCause.DIFFERING_COPIES.toStoredForm(map.getFeatureVersion()))) : List.of();
   }
 
   private static boolean isCancellable(Job job) {

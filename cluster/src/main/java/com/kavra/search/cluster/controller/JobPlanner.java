@@ -100,7 +100,8 @@ final class JobPlanner {
   }
 
   /** During a recovery, the cancellation of a pending swap is left to {@link SwapReversal}. */
-  static List<MapChange> planCancellation(ClusterMap map, long jobId) {
+  static List<MapChange> planCancellation(ClusterMap map, JobChange.Cancel cancel) {
+    long jobId = cancel.jobId();
     Job job = resolveActiveJob(map, jobId);
     JobState state = job.state();
     if (state.cutover() == JobState.Cutover.SWAPPING) {
@@ -108,14 +109,14 @@ final class JobPlanner {
           && map.findSchemaChange(getDestinationId(job))
               .flatMap(change -> findSwappingJob(map, change))
               .isPresent()) {
-        return List.of(new MapChange.PutJobState(jobId, state.withCancelled(true)));
+        return List.of(new MapChange.PutJobState(jobId, state.withCancellation(cancel.cause())));
       }
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "task [%d] is swapping the aliases, and can no longer be cancelled", jobId);
     }
     return List.of(
         new MapChange.PutJobState(
-            jobId, state.withCancelled(true).withCutover(JobState.Cutover.NOT_STARTED)));
+            jobId, state.withCancellation(cancel.cause()).withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   static List<MapChange> planRethrottle(ClusterMap map, JobChange.Rethrottle rethrottle) {

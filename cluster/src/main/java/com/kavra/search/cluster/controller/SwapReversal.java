@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -112,13 +113,13 @@ record SwapReversal(ControllerContext context) {
         new MapChange.PutSchemaChange(
             new SchemaChange(map.getNextOperationId(), indices, List.of())),
         new MapChange.PutJobState(
-            job.id(), job.state().withCancelled(true).withCutover(JobState.Cutover.NOT_STARTED)));
+            job.id(), job.state().withCancellation(CancellationCause.RECOVERY.toStoredForm(map.getFeatureVersion())).withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   private static List<MapChange> planRetention(ClusterMap map, SchemaChange change, Job job) {
     List<MapChange> changes = new ArrayList<>();
     if (job.state().isCancelled()) {
-      changes.add(new MapChange.PutJobState(job.id(), job.state().withCancelled(false)));
+      changes.add(new MapChange.PutJobState(job.id(), job.state().withoutCancellation()));
     }
     IndexMetadata source = getSource(map, job);
     if (change.deletedIndices().contains(source.id())) {

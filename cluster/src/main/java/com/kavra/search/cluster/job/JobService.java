@@ -157,6 +157,7 @@ public final class JobService {
                 1,
                 options.requestsPerSecond(),
                 /* isCancelled= */ false,
+/* cancellationCause= */ null,
                 JobState.Cutover.NOT_STARTED,
                 progress,
                 null));

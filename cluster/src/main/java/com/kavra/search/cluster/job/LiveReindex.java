@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -46,6 +47,9 @@ import java.util.stream.Stream;
  * cutover   -> FOLLOWING  in a new attempt, if the fence has lasted too long or the node is lost
  * SWEEPING  -> FOLLOWING  after the last document
  * </pre>
+ *
+ * <p>The copies of the source are compared before the first read, since a copy that was read may be
+ * lost later, and again before the cutover.
  */
 final class LiveReindex {
   /** Far below the retention of tombstones. A round reads every {@code _seq_no} of the source. */
@@ -62,12 +66,15 @@ final class LiveReindex {
   /** Leaves writes most of the time if every cutover times out. */
   private static final long CUTOVER_RETRY_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
   private final JobAttempt attempt;
   private final long earliestCutoverNanos;
   private final JobContext context;
   private final JobIndex source;
   private final JobIndex destination;
   private final JobWriter writer;
+  private SourceComparison finalComparison;
   private long lastRoundEndNanos;
 
   /** The duration of the last round, or the maximum if it has left changes unread. */
@@ -84,6 +91,7 @@ final class LiveReindex {
     source = attempt.plan.sources().getFirst();
     destination = requireNonNull(attempt.plan.destination());
     writer = new JobWriter(attempt, destination);
+    finalComparison = new SourceComparison(attempt, source);
     lastRoundEndNanos = attempt.getNanos();
     earliestCutoverNanos =
         lastRoundEndNanos
@@ -118,13 +126,13 @@ final class LiveReindex {
       // Clients could write to the destination until the registration. The job has not written yet.
       return countDocuments(destination)
           .thenAccept(count -> JobResolver.checkEmpty(destination, count))
+          .thenCompose(_ -> awaitComparison(new SourceComparison(attempt, source), () -> false))
           .thenCompose(_ -> copyChanges())
           .thenCompose(_ -> attempt.storeCheckpoint());
     }
     LiveStage stage = LiveStage.fromCursor(attempt.cursor);
     if (stage != LiveStage.FOLLOWING) {
-      return lastRoundNanos == Long.MAX_VALUE
-              || attempt.getNanos() - lastRoundEndNanos >= FOLLOW_INTERVAL_NANOS
+      return lastRoundNanos == Long.MAX_VALUE || isRoundDue()
           ? copyChanges().thenCompose(_ -> scanPage(stage))
           : scanPage(stage);
     }
@@ -139,10 +147,26 @@ final class LiveReindex {
               }
               boolean isConverging =
                   lastRoundNanos > SHORT_ROUND_NANOS && lastRoundNanos < previousRoundNanos / 4 * 3;
-              return lastRoundNanos > MAX_LAST_ROUND_NANOS || isConverging || attempt.shouldStop()
-                  ? attempt.finishBatch(attempt.getNanos(), List.of())
-                  : attempt.storeLostAttemptCount(lostCutoverCount).thenCompose(_ -> runCutover());
+              if (lastRoundNanos > MAX_LAST_ROUND_NANOS || isConverging || attempt.shouldStop()) {
+                return attempt.finishBatch(attempt.getNanos(), List.of());
+              }
+              if (!finalComparison.isComplete()) {
+                return awaitComparison(finalComparison, this::isRoundDue)
+                    .thenCompose(_ -> attempt.finishBatch(attempt.getNanos(), List.of()));
+              }
+              return attempt.storeLostAttemptCount(lostCutoverCount).thenCompose(_ -> runCutover());
             });
+  }
+
+  private boolean isRoundDue() {
+    return attempt.getNanos() - lastRoundEndNanos >= FOLLOW_INTERVAL_NANOS;
+  }
+
+  /** Polls {@code comparison} until it is complete, or {@code isInterrupted} holds. */
+  private CompletableFuture<Void> awaitComparison(SourceComparison comparison, BooleanSupplier isInterrupted) {
+    return context.repeatUntil(
+        () -> comparison.isComplete() || isInterrupted.getAsBoolean() || attempt.shouldStop(),
+        () -> comparison.pollShards().thenCompose(_ -> comparison.isComplete() ? completedFuture(null) : context.awaitDelay(POLL_INTERVAL)));
   }
 
   private CompletableFuture<Void> scanPage(LiveStage stage) {
@@ -345,6 +369,7 @@ final class LiveReindex {
               }
               if (surplusCount > 0) {
                 attempt.cursor = LiveStage.SWEEPING.createCursor();
+                finalComparison = new SourceComparison(attempt, source);
                 return attempt.storeCheckpoint();
               }
               return sendCutoverStep(new JobChange.SwapAliases(job.id(), job.state().attempt()))

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.recovery;
 
+import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -241,7 +242,7 @@ final class RecoveryRun {
   /** The controller refuses to cancel a job that has ended or has published its swap. */
   private CompletableFuture<Void> cancelJob(Job job) {
     return admin
-        .changeJob(new JobChange.Cancel(job.id()))
+        .changeJob(new JobChange.Cancel(job.id(), CancellationCause.RECOVERY.toStoredForm(mapSource.getMap().getFeatureVersion())))
         .thenRun(
             () ->
                 LOGGER.warn(

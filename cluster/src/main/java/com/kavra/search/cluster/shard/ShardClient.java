@@ -182,6 +182,11 @@ public final class ShardClient {
         ShardLocation.of(shard), ShardMessages.GET_COMPARISON, shard.id(), ATTEMPT_TIMEOUT);
   }
 
+  /** Makes the leader of {@code shard} start a comparison of its replicas, after any running one. */
+  public CompletableFuture<Void> requestComparison(ShardInfo shard) {
+    return executeWithoutResult(shard, new ShardCommand.RequestComparison());
+  }
+
   /** Appends any command to the log of {@code shard}. */
   public <R extends CommandResult> CompletableFuture<R> execute(
       ShardLocation shard, ShardCommand command, Class<R> resultType) {

@@ -1,5 +1,6 @@
 package com.kavra.search.model.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.kavra.search.model.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,13 @@ public sealed interface JobChange {
   record Checkpoint(long jobId, long attempt, JobProgress progress, @Nullable JobResult result)
       implements JobChange {}
 
-  record Cancel(long jobId) implements JobChange {}
+  /** Has no {@code cause} if a user cancels the job, or before feature version 5. */
+  record Cancel(long jobId, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CancellationCause cause)
+      implements JobChange {
+    public Cancel(long jobId) {
+      this(jobId, null);
+    }
+  }
 
   record Rethrottle(long jobId, double requestsPerSecond) implements JobChange {}
 

@@ -1,5 +1,6 @@
 package com.kavra.search.model.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.kavra.search.model.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param attempt increases whenever a node takes the job; shards and controller refuse lower ones
  * @param requestsPerSecond documents a second, or {@link #UNTHROTTLED}
+ * @param cancellationCause why the cluster has cancelled the job; null if a user has, and before
+ *     feature version 5
  * @param result null until the job has ended
  */
 public record JobState(
@@ -15,6 +18,7 @@ public record JobState(
     long attempt,
     double requestsPerSecond,
     boolean isCancelled,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CancellationCause cancellationCause,
     Cutover cutover,
     JobProgress progress,
     @Nullable JobResult result) {
@@ -35,6 +39,7 @@ public record JobState(
         attempt + 1,
         requestsPerSecond,
         isCancelled,
+        cancellationCause,
         getUnfencedCutover(),
         progress,
         result);
@@ -46,23 +51,30 @@ public record JobState(
         attempt,
         requestsPerSecond,
         isCancelled,
+        cancellationCause,
         getUnfencedCutover(),
         newProgress,
         newResult);
   }
 
   public JobState withRequestsPerSecond(double newRate) {
-    return new JobState(owner, attempt, newRate, isCancelled, cutover, progress, result);
+    return new JobState(owner, attempt, newRate, isCancelled, cancellationCause, cutover, progress, result);
   }
 
   public JobState withCutover(Cutover newCutover) {
     return new JobState(
-        owner, attempt, requestsPerSecond, isCancelled, newCutover, progress, result);
+        owner, attempt, requestsPerSecond, isCancelled, cancellationCause, newCutover, progress, result);
   }
 
-  public JobState withCancelled(boolean newIsCancelled) {
-    return new JobState(
-        owner, attempt, requestsPerSecond, newIsCancelled, cutover, progress, result);
+  /** A repeated cancellation keeps the cause of the first. */
+  public JobState withCancellation(@Nullable CancellationCause cause) {
+    return isCancelled
+        ? this
+        : new JobState(owner, attempt, requestsPerSecond, true, cause, cutover, progress, result);
+  }
+
+  public JobState withoutCancellation() {
+    return new JobState(owner, attempt, requestsPerSecond, false, null, cutover, progress, result);
   }
 
   private Cutover getUnfencedCutover() {

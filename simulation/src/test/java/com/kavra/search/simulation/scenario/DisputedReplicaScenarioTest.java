@@ -1,5 +1,9 @@
 package com.kavra.search.simulation.scenario;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.job.CancellationCause;
+import com.kavra.search.model.job.Job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -77,11 +81,7 @@ final class DisputedReplicaScenarioTest {
     assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
   }
 
-  /** The task API renders a cancelled job without an error as cancelled "by user request". */
   @Test
-  @ExpectedToFail(
-      value = "a job's state has no reason for its cancellation",
-      withExceptions = AssertionError.class)
   void liveReindexOfADisputedSourceReportsWhyItWasCancelled() {
     ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
     ShardId source = createIndexOfOnePartition(shop);
@@ -94,29 +94,16 @@ final class DisputedReplicaScenarioTest {
     assertThat(shop.cluster.getNewestMap().getJobs())
         .singleElement()
         .matches(job -> job.state().isCancelled())
-        .extracting(job -> job.state().toString())
-        .asString()
-        .contains("differ");
+        .extracting(job -> job.state().cancellationCause())
+        .isEqualTo(CancellationCause.DIFFERING_COPIES);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void liveReindexDoesNotSwapInTheValuesOfAMinority(int wrongNodeIndex) {
-    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
-    ShardId source = createIndexOfOnePartition(shop);
-    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
-    shop.client.executeBulk(ShopFixture.createWrite(ShopFixture.ALIAS, 1, /* value= */ 2));
-    shop.cluster.waitUntilSettled();
+    ShopFixture shop = startShopWithDestination();
     Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
-    ShardEngine engine = getEngine(shop.cluster.getNodes().get(wrongNodeIndex), source);
-    DocumentState other = engine.getDocumentState(Scenario.PARTITION, "id-1");
-    engine.putDocumentState(
-        Scenario.PARTITION,
-        new DocumentState("id-10", other.version(), other.sequenceNumber(), other.source(), 0),
-        FeatureVersion.LATEST);
-    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
-    shop.simulator.runFor(Duration.ofSeconds(3));
-    assertThat(shop.readValues("destination")).containsKey("id-10");
+    startReindexAndCorruptDocument(shop, shop.cluster.getNodes().get(wrongNodeIndex));
 
     shop.simulator.waitFor(
         shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
@@ -126,31 +113,96 @@ final class DisputedReplicaScenarioTest {
     assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
   }
 
+  /** The copy differs before the start or from the first read on, and no operator compares it. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound(int wrongNodeIndex, boolean isRunning) {
+    ShopFixture shop = startShopWithDestination();
+    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
+    SimulatedNode wrongNode = shop.cluster.getNodes().get(wrongNodeIndex);
+    if (isRunning) {
+      startReindexAndCorruptDocument(shop, wrongNode);
+    } else {
+      corruptDocument(shop, wrongNode);
+      shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 5));
+    }
+
+    shop.simulator.runFor(Duration.ofSeconds(120));
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void liveReindexDoesNotSwapInAMinorityThatIsLostAfterItWasRead() {
+    ShopFixture shop = startShopWithDestination();
+    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
+    corruptDocument(shop, shop.client.node());
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
+    shop.simulator.runFor(Duration.ofSeconds(3));
+
+    crashNodeOfTask(shop);
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the swap does not wait for a comparison of the source's copies",
+      value = "the last comparison does not wait for a copy that is down",
       withExceptions = AssertionError.class)
-  void liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound() {
+  void liveReindexDoesNotSwapInACopyThatDiffersOnlyBetweenItsComparisons() {
+    ShopFixture shop = startShopWithDestination();
+    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
+    startReindexAndCorruptDocument(shop, shop.client.node());
+
+    crashNodeOfTask(shop);
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  /** Runs until the task has ended without that node. */
+  private static void crashNodeOfTask(ShopFixture shop) {
+    SimulatedNode taskNode = shop.client.node();
+    taskNode.crash();
+    shop.client =
+        new NodeClient(
+            shop.cluster,
+            shop.cluster.getNodes().stream().filter(node -> !node.equals(taskNode)).findFirst().orElseThrow());
+    shop.simulator.runFor(Duration.ofSeconds(150));
+    shop.waitUntilTasksEnd();
+  }
+
+  private static ShopFixture startShopWithDestination() {
     ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
-    ShardId source = createIndexOfOnePartition(shop);
+    createIndexOfOnePartition(shop);
     shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
     shop.client.executeBulk(ShopFixture.createWrite(ShopFixture.ALIAS, 1, /* value= */ 2));
     shop.cluster.waitUntilSettled();
-    Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
-    ShardEngine engine = getEngine(shop.client.node(), source);
+    return shop;
+  }
+
+  /** Corrupts {@code id-3} after the first batch, and returns once the task has copied it. */
+  private static void startReindexAndCorruptDocument(ShopFixture shop, SimulatedNode node) {
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(shop.readValues("destination")).isNotEmpty().doesNotContainKey("id-3");
+    corruptDocument(shop, node);
+    while (!shop.readValues("destination").containsKey("id-3")) {
+      assertThat(shop.cluster.getNewestMap().getJobs()).allMatch(Job::isActive);
+      shop.simulator.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  /** Gives {@code id-3} the value of {@code id-1} in the source's copy on {@code node}. */
+  private static void corruptDocument(ShopFixture shop, SimulatedNode node) {
+    ShardInfo source = shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst();
+    ShardEngine engine = getEngine(node, source.id());
     DocumentState other = engine.getDocumentState(Scenario.PARTITION, "id-1");
     engine.putDocumentState(
         Scenario.PARTITION,
-        new DocumentState("id-10", other.version(), other.sequenceNumber(), other.source(), 0),
+        new DocumentState("id-3", other.version(), other.sequenceNumber(), other.source(), 0),
         FeatureVersion.LATEST);
-
-    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 5));
-    shop.waitUntilTasksEnd();
-    shop.simulator.waitFor(
-        shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
-    shop.simulator.runFor(Duration.ofSeconds(15));
-
-    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
   }
 
   @Test

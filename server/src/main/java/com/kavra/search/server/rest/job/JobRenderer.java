@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.job;
 
+import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -167,7 +168,8 @@ final class JobRenderer {
         .put("bulk", progress.getCount(JobCounter.BULK_RETRIES))
         .put("search", progress.getCount(JobCounter.SEARCH_RETRIES));
     json.put("requests_per_second", state.requestsPerSecond()).put("throttled_until_millis", 0);
-    return state.isCancelled() ? json.put("canceled", "by user request") : json;
+    CancellationCause cause = state.cancellationCause();
+    return state.isCancelled() ? json.put("canceled", cause == null ? "by user request" : cause.getDescription()) : json;
   }
 
   private static ObjectNode renderCause(JobResult.Cause cause) {
