@@ -8,4 +8,4 @@
 
 **Fix.** From feature version 5 on, the round that counts the terms also counts the live documents (`StatisticsKey.INDEX_SIZE`). It needs no further message.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.

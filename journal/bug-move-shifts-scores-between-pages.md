@@ -8,4 +8,4 @@
 
 **Fix.** From feature version 5 on, a search uses the counts of the state that it reads, and no version. [The design](statistics-of-the-documents.md) has the options and the cost. Snapshots now have the field totals of each partition, so that a count during a move needs no scan of lengths.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`, `ExactStatisticsTest.statisticsDependOnlyOnTheDocuments` and `StoragePropertyTest`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`, `ExactStatisticsTest.statisticsDependOnlyOnTheDocuments` and `StoragePropertyTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** From feature version 5 on, a search uses the counts of the state that it reads, and no version. [The design](statistics-of-the-documents.md) has the options and the cost.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.

@@ -8,4 +8,4 @@
 
 **Fix.** From feature version 5 on, each search counts the mean, and no node caches it ([design](statistics-of-the-documents.md)). The cost is two scans of the column for each search without a `pivot`.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.

@@ -8,4 +8,4 @@
 
 **Fix.** From feature version 5 on, a search uses the counts of the state that it reads, and no version. [The design](statistics-of-the-documents.md) has the options and the cost. No node needs another coordinator, so a cut costs no availability.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory` and `ExactStatisticsTest`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory` and `ExactStatisticsTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts the word on the shards, under every feature version. The cost is one round for each suggestion on a text field.
 
-**Test.** `SearchCoordinationIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.
+**Test.** `ScoreHistoryIT.scoresEqualThoseOfAFreshIndexAfterAnyHistory`.

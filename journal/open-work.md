@@ -27,7 +27,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
 - A deletion of an alias's write index that starts just after its other index has lost its majority stalls writes to the former. With no free byte on any disk, `DELETE` of an index gets 503, as in 0.4.0.
-- The history of scores (`IndexHistory`) has pauses and restarts, but no network cut, which needs `ProxiedCluster`.
 - The simulation's combined operations meet no random network faults.
 - Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 

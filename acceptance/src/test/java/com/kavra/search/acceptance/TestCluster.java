@@ -99,14 +99,20 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts moving a random partition to a random shard, unless that owns it or it is moving. */
   public boolean tryStartRandomMove(String indexName, RandomGenerator random) {
-    for (JsonNode index : getClient(0).get("/_kavra/cluster").requireSuccess().get("indices")) {
+    return tryStartRandomMove(getClient(0), indexName, random);
+  }
+
+  /** Like {@link #tryStartRandomMove(String, RandomGenerator)}, through {@code client}. */
+  public static boolean tryStartRandomMove(
+      RestClient client, String indexName, RandomGenerator random) {
+    for (JsonNode index : client.get("/_kavra/cluster").requireSuccess().get("indices")) {
       if (index.get("name").asString().equals(indexName)) {
         JsonNode owners = index.at("/generations/0/shards_by_slot");
         String body =
             "{\"generation\": 0, \"slot\": %d, \"target_shard\": %s}"
                 .formatted(
                     random.nextInt(owners.size()), owners.get(random.nextInt(owners.size())));
-        return getClient(0).post("/_kavra/" + indexName + "/move", body).isSuccess();
+        return client.post("/_kavra/" + indexName + "/move", body).isSuccess();
       }
     }
     return false;

@@ -62,7 +62,8 @@ public sealed interface OperationOutcome {
           new WriteOutcome.Success(index, id, result, version, sequenceNumber, primaryTerm, source);
       case Failure(KavraException error) ->
           new WriteOutcome.Failure(translatePrimaryTerm(error, id, primaryTerm));
-      case MappingRequired _, InferenceFailed _ -> throw new IllegalStateException("the write must be sent again");
+      case MappingRequired _, InferenceFailed _ ->
+          throw new IllegalStateException("the write must be sent again");
     };
   }
 
@@ -101,7 +102,7 @@ public sealed interface OperationOutcome {
       case Failure(KavraException error) ->
           ErrorCodec.INSTANCE.write(writer.writeByte(FAILURE_TAG), error);
       case InferenceFailed(KavraException error) ->
- ErrorCodec.INSTANCE.write(writer.writeByte(INFERENCE_FAILED_TAG), error);
+          ErrorCodec.INSTANCE.write(writer.writeByte(INFERENCE_FAILED_TAG), error);
       case MappingRequired required ->
           MappingRequired.RECORD_CODEC.write(writer.writeByte(MAPPING_REQUIRED_TAG), required);
     }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** JSON arguments use single quotes, and backticks for the quotes within a script. */
@@ -387,7 +386,9 @@ final class ScriptedUpdateIT {
   @ValueSource(ints = {1, 8})
   void fieldOfAScriptAcceptsTheMixedArrayOfALaterScript(int shardCount) {
     String path = "/mixed-script-" + shardCount;
-    client.put(path, "{\"settings\":{\"number_of_shards\":%d}}".formatted(shardCount)).requireSuccess();
+    client
+        .put(path, "{\"settings\":{\"number_of_shards\":%d}}".formatted(shardCount))
+        .requireSuccess();
     String body =
         """
         {'update':{'_id':'c'}}

@@ -3,8 +3,11 @@ package com.kavra.search.acceptance.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.TestCluster;
+import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.client.RestResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,20 +56,30 @@ final class IndexHistory {
     ROLLOVER,
     RETIREMENT,
     EDIT_DURING_PAUSE,
+    EDIT_DURING_ISOLATION,
+    EDIT_DURING_LINK_CUT,
     RESTART
   }
 
-  private final TestCluster cluster;
+  private record Answer(String search, List<String> results) {}
+
+  private final ProxiedCluster cluster;
+  private final RestClient client;
   private final int nodeCount;
+
+  /** What the nodes have answered during the last cut, after its last write. */
+  private final List<Answer> answersDuringCut = new ArrayList<>();
+
   private final SplittableRandom random;
   private final Map<String, ObjectNode> documents = new TreeMap<>();
   private int nextId;
 
-  IndexHistory(TestCluster cluster, int nodeCount, SplittableRandom random) {
+  IndexHistory(ProxiedCluster cluster, SplittableRandom random) {
     this.cluster = cluster;
-    this.nodeCount = nodeCount;
+    client = cluster.getClients().getFirst();
+    nodeCount = cluster.getNodes().size();
     this.random = random;
-    cluster.getClient(0).put("/" + INDEX, DEFINITION.formatted(3)).requireSuccess();
+    client.put("/" + INDEX, DEFINITION.formatted(3)).requireSuccess();
     loadDocuments(2000);
     updateDocuments(3, () -> createObject().put("title", "camrea"));
   }
@@ -90,11 +103,13 @@ final class IndexHistory {
       case DELETE -> {
         String id = selectId();
         documents.remove(id);
-        cluster.getClient(0).delete("/" + INDEX + "/_doc/" + id).requireSuccess();
+        client.delete("/" + INDEX + "/_doc/" + id).requireSuccess();
       }
       case MOVE -> {
         SplittableRandom moveRandom = random.split();
-        await().atMost(TIMEOUT).until(() -> cluster.tryStartRandomMove(INDEX, moveRandom));
+        await()
+            .atMost(TIMEOUT)
+            .until(() -> TestCluster.tryStartRandomMove(client, INDEX, moveRandom));
       }
       case ROLLOVER -> rollOver();
       case RETIREMENT -> {
@@ -105,41 +120,84 @@ final class IndexHistory {
         await().atMost(TIMEOUT).until(() -> !listGenerationNumbers().contains(emptyNumber));
       }
       case EDIT_DURING_PAUSE -> {
-        cluster.sendSignal(nodeCount - 1, "STOP");
+        cluster.sendSignal(cluster.getNodes().getLast(), "STOP");
         try {
           editTitles();
         } finally {
-          cluster.sendSignal(nodeCount - 1, "CONT");
+          cluster.sendSignal(cluster.getNodes().getLast(), "CONT");
         }
-        cluster.waitUntilGreen();
+        waitUntilRecovered();
+      }
+      case EDIT_DURING_ISOLATION -> {
+        int nodeIndex = random.nextInt(1, nodeCount);
+        cluster.isolateNode(nodeIndex);
+        editAndSearchDuringCut(nodeIndex, /* isIsolated= */ true);
+      }
+      case EDIT_DURING_LINK_CUT -> {
+        int nodeIndex = random.nextInt(1, nodeCount);
+        cluster.cutLink(nodeIndex, 0);
+        editAndSearchDuringCut(nodeIndex, /* isIsolated= */ false);
       }
       case RESTART -> {
-        cluster.killAll();
-        cluster.getLocalCluster().startNodes(cluster.getLocalCluster().getNodes());
-        cluster.waitUntilGreen();
+        cluster.restartAllNodes();
+        waitUntilRecovered();
       }
     }
   }
 
   /** Searches three times through each node, since the third search uses cached counts. */
   void assertEqualsFreshIndex(String description) {
-    RestClient client = cluster.getClient(0);
     client.put("/" + FRESH_INDEX, DEFINITION.formatted(1)).requireSuccess();
     indexDocuments(FRESH_INDEX, List.copyOf(documents.keySet()));
     for (String search : SEARCHES) {
       List<String> expected = listResults(client, FRESH_INDEX, search);
       assertThat(expected).as(search).isNotEmpty();
+      assertThat(answersDuringCut)
+          .as("%s, during the cut, search %s", description, search)
+          .filteredOn(answer -> answer.search().equals(search))
+          .allSatisfy(answer -> assertThat(answer.results()).isEqualTo(expected));
       for (int i = 0; i < 3 * nodeCount; i++) {
-        assertThat(listResults(cluster.getClient(i % nodeCount), INDEX, search))
+        assertThat(listResults(cluster.getClients().get(i % nodeCount), INDEX, search))
             .as("%s, search %s", description, search)
             .isEqualTo(expected);
       }
     }
+    answersDuringCut.clear();
     client.delete("/" + FRESH_INDEX).requireSuccess();
   }
 
+  /** The cut node has cached counts from before the writes. Only an isolated one may refuse. */
+  private void editAndSearchDuringCut(int cutNodeIndex, boolean isIsolated) {
+    editTitles();
+    loadDocuments(20);
+    for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {
+      boolean mayRefuse = isIsolated && nodeIndex == cutNodeIndex;
+      for (String search : SEARCHES) {
+        RestResponse response =
+            cluster
+                .getClients()
+                .get(nodeIndex)
+                .post("/" + INDEX + "/_search" + (mayRefuse ? "?timeout=1s" : ""), search);
+        if (!(mayRefuse && RestResponse.isRetryable(response.status()))) {
+          answersDuringCut.add(new Answer(search, listResults(response.requireSuccess())));
+        }
+      }
+    }
+    cluster.reconnectNode(cutNodeIndex);
+    waitUntilRecovered();
+  }
+
+  private void waitUntilRecovered() {
+    ClusterProbe probe = new ClusterProbe(cluster.getClients());
+    probe.waitUntilRecovered();
+    probe.waitUntilMovesEnd();
+  }
+
   private static List<String> listResults(RestClient client, String index, String search) {
-    JsonNode response = client.post("/" + index + "/_search", search).requireSuccess();
+    return listResults(client.post("/" + index + "/_search", search).requireSuccess());
+  }
+
+  private static List<String> listResults(JsonNode response) {
     List<String> results = new ArrayList<>();
     response.at("/hits/hits").forEach(hit -> results.add(hit.get("_id") + " " + hit.get("_score")));
     response.at("/suggest/spelling").forEach(entry -> results.add(entry.toString()));
@@ -149,12 +207,11 @@ final class IndexHistory {
   private void rollOver() {
     await()
         .atMost(TIMEOUT)
-        .until(() -> cluster.getClient(0).post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
+        .until(() -> client.post("/_kavra/" + INDEX + "/rollover", "").isSuccess());
   }
 
   private List<Integer> listGenerationNumbers() {
-    return cluster
-        .getClient(0)
+    return client
         .get("/_kavra/cluster")
         .requireSuccess()
         .path("indices")
@@ -200,7 +257,7 @@ final class IndexHistory {
   }
 
   private void sendBulk(String index, String body) {
-    JsonNode response = cluster.getClient(0).post("/" + index + "/_bulk", body).requireSuccess();
+    JsonNode response = client.post("/" + index + "/_bulk", body).requireSuccess();
     assertThat(response.path("errors").asBoolean()).isFalse();
   }
 

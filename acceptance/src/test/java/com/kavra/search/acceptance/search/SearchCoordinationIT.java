@@ -7,13 +7,10 @@ import static org.awaitility.Awaitility.await;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.model.DocumentIds;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -71,20 +68,6 @@ final class SearchCoordinationIT {
 
     indexDocuments("stable", 2010, 2500, _ -> "red shoe");
     assertEqualHitsOnAllNodes("stable", computeScore(2500, 690));
-  }
-
-  @Test
-  void scoresEqualThoseOfAFreshIndexAfterAnyHistory() throws IOException {
-    SplittableRandom random = new SplittableRandom(1);
-    IndexHistory history = new IndexHistory(cluster, NODE_COUNT, random);
-    List<IndexHistory.Event> events = new ArrayList<>(List.of(IndexHistory.Event.values()));
-    Collections.shuffle(events, random);
-    history.assertEqualsFreshIndex("after the first load");
-
-    for (IndexHistory.Event event : events) {
-      history.applyEvent(event);
-      history.assertEqualsFreshIndex("after " + event + " of " + events);
-    }
   }
 
   @Test

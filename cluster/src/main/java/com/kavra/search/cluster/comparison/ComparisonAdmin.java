@@ -2,10 +2,7 @@ package com.kavra.search.cluster.comparison;
 
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.cluster.shard.ownership.ShardLocation;
-import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
-import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -36,7 +33,7 @@ public record ComparisonAdmin(ClusterMapSource mapSource, ShardClient shardClien
     return askShards(
         shard ->
             shardClient
-.requestComparison(shard)
+                .requestComparison(shard)
                 .thenCompose(_ -> shardClient.getComparisonState(shard)));
   }
 

@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.model.job.CancellationCause;
-import com.kavra.search.model.job.JobChange;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ComparisonResult;
 import com.kavra.search.model.ErrorType;
@@ -10,7 +8,9 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobState;
 import java.time.Duration;
 import java.util.List;
@@ -113,7 +113,12 @@ record DivergenceGuard(ControllerContext context) {
 
   private static List<MapChange> planCancellation(ClusterMap map, long jobId) {
     Job job = map.findJob(jobId);
-    return job != null && isCancellable(job) ? JobPlanner.planCancellation(map, new JobChange.Cancel(jobId, CancellationCause.DIFFERING_COPIES.toStoredForm(map.getFeatureVersion()))) : List.of();
+    return job != null && isCancellable(job)
+        ? JobPlanner.planCancellation(
+            map,
+            new JobChange.Cancel(
+                jobId, CancellationCause.DIFFERING_COPIES.toStoredForm(map.getFeatureVersion())))
+        : List.of();
   }
 
   private static boolean isCancellable(Job job) {

@@ -116,7 +116,8 @@ final class JobPlanner {
     }
     return List.of(
         new MapChange.PutJobState(
-            jobId, state.withCancellation(cancel.cause()).withCutover(JobState.Cutover.NOT_STARTED)));
+            jobId,
+            state.withCancellation(cancel.cause()).withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   static List<MapChange> planRethrottle(ClusterMap map, JobChange.Rethrottle rethrottle) {

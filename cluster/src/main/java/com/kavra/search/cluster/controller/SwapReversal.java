@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.controller;
 
-import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +12,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobState;
 import java.util.ArrayList;
@@ -113,7 +113,10 @@ record SwapReversal(ControllerContext context) {
         new MapChange.PutSchemaChange(
             new SchemaChange(map.getNextOperationId(), indices, List.of())),
         new MapChange.PutJobState(
-            job.id(), job.state().withCancellation(CancellationCause.RECOVERY.toStoredForm(map.getFeatureVersion())).withCutover(JobState.Cutover.NOT_STARTED)));
+            job.id(),
+            job.state()
+                .withCancellation(CancellationCause.RECOVERY.toStoredForm(map.getFeatureVersion()))
+                .withCutover(JobState.Cutover.NOT_STARTED)));
   }
 
   private static List<MapChange> planRetention(ClusterMap map, SchemaChange change, Job job) {

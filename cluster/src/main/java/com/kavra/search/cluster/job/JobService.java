@@ -157,7 +157,7 @@ public final class JobService {
                 1,
                 options.requestsPerSecond(),
                 /* isCancelled= */ false,
-/* cancellationCause= */ null,
+                /* cancellationCause= */ null,
                 JobState.Cutover.NOT_STARTED,
                 progress,
                 null));

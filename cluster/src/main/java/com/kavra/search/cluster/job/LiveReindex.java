@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.job;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -163,10 +163,18 @@ final class LiveReindex {
   }
 
   /** Polls {@code comparison} until it is complete, or {@code isInterrupted} holds. */
-  private CompletableFuture<Void> awaitComparison(SourceComparison comparison, BooleanSupplier isInterrupted) {
+  private CompletableFuture<Void> awaitComparison(
+      SourceComparison comparison, BooleanSupplier isInterrupted) {
     return context.repeatUntil(
         () -> comparison.isComplete() || isInterrupted.getAsBoolean() || attempt.shouldStop(),
-        () -> comparison.pollShards().thenCompose(_ -> comparison.isComplete() ? completedFuture(null) : context.awaitDelay(POLL_INTERVAL)));
+        () ->
+            comparison
+                .pollShards()
+                .thenCompose(
+                    _ ->
+                        comparison.isComplete()
+                            ? completedFuture(null)
+                            : context.awaitDelay(POLL_INTERVAL)));
   }
 
   private CompletableFuture<Void> scanPage(LiveStage stage) {

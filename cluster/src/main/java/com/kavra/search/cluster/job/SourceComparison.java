@@ -1,25 +1,24 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.model.job.JobChange;
-import com.kavra.search.model.job.CancellationCause;
-import com.kavra.search.cluster.shard.protocol.ComparisonState;
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.ShardId;
-import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.cluster.shard.protocol.ComparisonResult;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashSet;
-import java.util.Map;
-import com.kavra.search.model.cluster.ShardState;
-import java.util.List;
-import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.job.JobIndex;
-import java.util.Set;
-import java.util.HashMap;
-import com.kavra.search.model.FeatureVersion;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.shard.protocol.ComparisonResult;
 import com.kavra.search.cluster.shard.protocol.ComparisonResult.Outcome;
+import com.kavra.search.cluster.shard.protocol.ComparisonState;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.job.CancellationCause;
+import com.kavra.search.model.job.JobChange;
+import com.kavra.search.model.job.JobIndex;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One comparison of the copies of every shard of a live reindex's source, whose reads go to any
@@ -51,7 +50,8 @@ final class SourceComparison {
     return attempt.callWithRetries(
         () -> {
           List<ShardInfo> shards = listRemainingShards();
-          return CompletableFuture.allOf(shards.stream().map(this::pollShard).toArray(CompletableFuture[]::new))
+          return CompletableFuture.allOf(
+                  shards.stream().map(this::pollShard).toArray(CompletableFuture[]::new))
               .thenComposeAsync(_ -> finishPoll(), attempt.context.executor());
         });
   }
@@ -62,8 +62,12 @@ final class SourceComparison {
       return completedFuture(null);
     }
     FeatureVersion version = attempt.context.mapSource().getMap().getFeatureVersion();
-    return attempt.context.admin().changeJob(
-        new JobChange.Cancel(attempt.getJob().id(), CancellationCause.DIFFERING_COPIES.toStoredForm(version)));
+    return attempt
+        .context
+        .admin()
+        .changeJob(
+            new JobChange.Cancel(
+                attempt.getJob().id(), CancellationCause.DIFFERING_COPIES.toStoredForm(version)));
   }
 
   private List<ShardInfo> listRemainingShards() {

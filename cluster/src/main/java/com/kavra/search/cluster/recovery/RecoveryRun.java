@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.recovery;
 
-import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -22,6 +21,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobIndex;
@@ -242,7 +242,10 @@ final class RecoveryRun {
   /** The controller refuses to cancel a job that has ended or has published its swap. */
   private CompletableFuture<Void> cancelJob(Job job) {
     return admin
-        .changeJob(new JobChange.Cancel(job.id(), CancellationCause.RECOVERY.toStoredForm(mapSource.getMap().getFeatureVersion())))
+        .changeJob(
+            new JobChange.Cancel(
+                job.id(),
+                CancellationCause.RECOVERY.toStoredForm(mapSource.getMap().getFeatureVersion())))
         .thenRun(
             () ->
                 LOGGER.warn(

@@ -182,7 +182,9 @@ public final class ShardClient {
         ShardLocation.of(shard), ShardMessages.GET_COMPARISON, shard.id(), ATTEMPT_TIMEOUT);
   }
 
-  /** Makes the leader of {@code shard} start a comparison of its replicas, after any running one. */
+  /**
+   * Makes the leader of {@code shard} start a comparison of its replicas, after any running one.
+   */
   public CompletableFuture<Void> requestComparison(ShardInfo shard) {
     return executeWithoutResult(shard, new ShardCommand.RequestComparison());
   }

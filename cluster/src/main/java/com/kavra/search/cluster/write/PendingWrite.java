@@ -119,7 +119,8 @@ final class PendingWrite {
    *
    * @param inferenceError why the shard could infer none, in which case {@code additions} is empty
    */
-  record RequiredMapping(IndexMetadata index, Mapping additions, @Nullable KavraException inferenceError) {}
+  record RequiredMapping(
+      IndexMetadata index, Mapping additions, @Nullable KavraException inferenceError) {}
 
   /** The fields that {@code mapping} lacks and in which the write has a fraction. */
   record FractionScan(Mapping mapping, List<String> paths) {

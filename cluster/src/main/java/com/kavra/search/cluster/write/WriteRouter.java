@@ -101,7 +101,8 @@ final class WriteRouter implements ShardChannel.Listener {
         }
         case ItemResult.Finished(OperationOutcome.InferenceFailed(KavraException error)) -> {
           if (!group.usesPendingEpoch()) {
-            write.requireMapping(new PendingWrite.RequiredMapping(validated.index(), Mapping.EMPTY, error));
+            write.requireMapping(
+                new PendingWrite.RequiredMapping(validated.index(), Mapping.EMPTY, error));
           }
           needsFields = true;
         }

@@ -1,7 +1,7 @@
 package com.kavra.search.model.job;
 
-import org.jspecify.annotations.Nullable;
 import com.kavra.search.model.FeatureVersion;
+import org.jspecify.annotations.Nullable;
 
 /** Why the cluster has cancelled a job without a user's request. The names are stored. */
 public enum CancellationCause {

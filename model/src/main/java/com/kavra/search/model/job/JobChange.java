@@ -19,7 +19,8 @@ public sealed interface JobChange {
       implements JobChange {}
 
   /** Has no {@code cause} if a user cancels the job, or before feature version 5. */
-  record Cancel(long jobId, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CancellationCause cause)
+  record Cancel(
+      long jobId, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CancellationCause cause)
       implements JobChange {
     public Cancel(long jobId) {
       this(jobId, null);

@@ -58,12 +58,20 @@ public record JobState(
   }
 
   public JobState withRequestsPerSecond(double newRate) {
-    return new JobState(owner, attempt, newRate, isCancelled, cancellationCause, cutover, progress, result);
+    return new JobState(
+        owner, attempt, newRate, isCancelled, cancellationCause, cutover, progress, result);
   }
 
   public JobState withCutover(Cutover newCutover) {
     return new JobState(
-        owner, attempt, requestsPerSecond, isCancelled, cancellationCause, newCutover, progress, result);
+        owner,
+        attempt,
+        requestsPerSecond,
+        isCancelled,
+        cancellationCause,
+        newCutover,
+        progress,
+        result);
   }
 
   /** A repeated cancellation keeps the cause of the first. */

@@ -1,10 +1,10 @@
 package com.kavra.search.model.mapping;
 
-import java.util.Set;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Set;
 
 /**
  * Resolves the zone that a date names by the IANA database 2026e in ThreeTen-Backport. Each replica
@@ -36,7 +36,9 @@ final class BundledTimeZones {
               .getRules()
               .getOffset(
                   org.threeten.bp.LocalDateTime.ofEpochSecond(
-                      time.toEpochSecond(ZoneOffset.UTC), time.getNano(), org.threeten.bp.ZoneOffset.UTC))
+                      time.toEpochSecond(ZoneOffset.UTC),
+                      time.getNano(),
+                      org.threeten.bp.ZoneOffset.UTC))
               .getTotalSeconds());
     } catch (org.threeten.bp.DateTimeException e) {
       throw new DateTimeException("cannot resolve time zone [" + zone + "]", e);

@@ -1,6 +1,5 @@
 package com.kavra.search.model.mapping;
 
-import java.time.LocalDateTime;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.HOUR_OF_DAY;
@@ -23,10 +22,10 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.time.temporal.IsoFields;
@@ -91,7 +90,11 @@ public final class DateFormat {
                             ? findVersion5Alternative(name, key.readsWeekDates()).stream()
                             : Stream.empty(),
                         Stream.of(compileAlternative(name, key.readsWeekDates()))))
-            .map(alternative -> hasVersion5Rules && alternative instanceof CalendarText text ? text.withBundledZones() : alternative)
+            .map(
+                alternative ->
+                    hasVersion5Rules && alternative instanceof CalendarText text
+                        ? text.withBundledZones()
+                        : alternative)
             .toList();
   }
 
@@ -109,7 +112,10 @@ public final class DateFormat {
   static boolean dependsOnRules(String pattern) {
     return Splitter.on("||")
         .splitToStream(pattern)
-        .anyMatch(name -> findVersion5Alternative(name, /* readsWeekDates= */ false).isPresent() || readsZoneNames(name));
+        .anyMatch(
+            name ->
+                findVersion5Alternative(name, /* readsWeekDates= */ false).isPresent()
+                    || readsZoneNames(name));
   }
 
   private static boolean readsZoneNames(String name) {
@@ -311,7 +317,10 @@ public final class DateFormat {
   }
 
   private record CalendarText(
-      DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate, boolean usesBundledZones)
+      DateTimeFormatter parser,
+      DateTimeFormatter printer,
+      boolean isWeekDate,
+      boolean usesBundledZones)
       implements Alternative {
     CalendarText(DateTimeFormatter parser, DateTimeFormatter printer, boolean isWeekDate) {
       this(parser, printer, isWeekDate, /* usesBundledZones= */ false);
@@ -336,7 +345,8 @@ public final class DateFormat {
         return null;
       }
       try {
-        LocalDateTime time = LocalDateTime.of(
+        LocalDateTime time =
+            LocalDateTime.of(
                 isWeekDate ? getWeekDate(fields) : getDate(fields),
                 LocalTime.of(
                     getField(fields, HOUR_OF_DAY, roundUp ? 23 : 0),

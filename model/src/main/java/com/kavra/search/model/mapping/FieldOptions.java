@@ -262,7 +262,9 @@ public final class FieldOptions {
         : this;
   }
 
-  /** Returns these options of a date for a new field or a search of feature version {@code version}. */
+  /**
+   * Returns these options of a date for a new field or a search of feature version {@code version}.
+   */
   public FieldOptions withDateRules(FeatureVersion version) {
     return !hasVersion5Dates
             && version.isAtLeast(FeatureVersion.V5)

@@ -1,16 +1,11 @@
 package com.kavra.search.model.mapping;
 
-import com.google.common.collect.Sets;
-import java.time.ZoneId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeAll;
-import java.time.Instant;
-import org.junit.jupiter.params.provider.NullSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.kavra.search.model.FeatureVersion;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesProvider;
@@ -18,7 +13,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each replica parses a stored date itself, so the result must not depend on its JDK. */
@@ -33,7 +33,16 @@ final class TimeZoneDataTest {
 
   @ParameterizedTest
   @NullSource
-  @ValueSource(strings = {"strict_date_time_no_millis", "date_time_no_millis", "date_optional_time", "strict_date_time", "epoch_second||uuuu-MM-dd'T'HH:mm:ssVV", "uuuu-MM-dd'T'HH:mm:ssz", "8uuuu-MM-dd'T'HH:mm:ssVV"})
+  @ValueSource(
+      strings = {
+        "strict_date_time_no_millis",
+        "date_time_no_millis",
+        "date_optional_time",
+        "strict_date_time",
+        "epoch_second||uuuu-MM-dd'T'HH:mm:ssVV",
+        "uuuu-MM-dd'T'HH:mm:ssz",
+        "8uuuu-MM-dd'T'HH:mm:ssVV"
+      })
   void zoneThatAnUpdateOfTheJdkAddsIsRefusedAsBefore(@Nullable String pattern) {
     DateFormat format = createFormat(pattern, FeatureVersion.LATEST);
 
@@ -51,7 +60,16 @@ final class TimeZoneDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2021-03-28T02:30:00Europe/Paris", "2021-10-31T02:30:00Europe/Paris", "2018-11-04T00:00:00America/Sao_Paulo", "2011-12-30T12:00:00Pacific/Apia", "2021-01-01T00:00:00UTC", "2021-01-01T00:00:00GMT+05:30", "2021-01-01T00:00:00+02:00"})
+  @ValueSource(
+      strings = {
+        "2021-03-28T02:30:00Europe/Paris",
+        "2021-10-31T02:30:00Europe/Paris",
+        "2018-11-04T00:00:00America/Sao_Paulo",
+        "2011-12-30T12:00:00Pacific/Apia",
+        "2021-01-01T00:00:00UTC",
+        "2021-01-01T00:00:00GMT+05:30",
+        "2021-01-01T00:00:00+02:00"
+      })
   void gapsOverlapsAndFixedZonesHaveTheInstantsOfVersion4(String text) {
     assertThat(createFormat(null, FeatureVersion.LATEST).parseMillis(text, /* roundUp= */ false))
         .isEqualTo(createFormat(null, FeatureVersion.V4).parseMillis(text, /* roundUp= */ false));
@@ -60,17 +78,24 @@ final class TimeZoneDataTest {
   /** The JDK parses the names, so it must know each bundled one. */
   @Test
   void everyBundledZoneIsKnownToTheJdk() {
-    assertThat(ZoneId.getAvailableZoneIds()).containsAll(Sets.difference(org.threeten.bp.ZoneId.getAvailableZoneIds(), BundledTimeZones.EXCLUDED_ZONE_IDS));
+    assertThat(ZoneId.getAvailableZoneIds())
+        .containsAll(
+            Sets.difference(
+                org.threeten.bp.ZoneId.getAvailableZoneIds(), BundledTimeZones.EXCLUDED_ZONE_IDS));
   }
 
   @Test
   void bundledDatabaseIsThatOfFeatureVersion5() {
-    assertThat(org.threeten.bp.zone.ZoneRulesProvider.getVersions("Europe/Paris")).containsOnlyKeys("2026egtz");
+    assertThat(org.threeten.bp.zone.ZoneRulesProvider.getVersions("Europe/Paris"))
+        .containsOnlyKeys("2026egtz");
   }
 
   private static DateFormat createFormat(@Nullable String pattern, FeatureVersion version) {
-    FieldOptions options = pattern == null ? FieldOptions.DEFAULTS : FieldOptions.DEFAULTS.withFormat(pattern);
-    return new FieldMapping(0, "day", FieldType.DATE, options, null).withDateRules(version).getDateFormat();
+    FieldOptions options =
+        pattern == null ? FieldOptions.DEFAULTS : FieldOptions.DEFAULTS.withFormat(pattern);
+    return new FieldMapping(0, "day", FieldType.DATE, options, null)
+        .withDateRules(version)
+        .getDateFormat();
   }
 
   private static final class UpdatedZones extends ZoneRulesProvider {

@@ -59,13 +59,20 @@ final class DateRulesScenarioTest {
 
   @Test
   void inferredDateFieldUsesTheBundledTimeZones() {
-    NodeClient client = NodeClient.connectToController(SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT));
+    NodeClient client =
+        NodeClient.connectToController(SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT));
 
-    assertThat(client.executeBulk(NodeClient.createIndexRequest("new", "a", "{'day': '2026-03-05T07:08:09Europe/Paris'}")))
+    assertThat(
+            client.executeBulk(
+                NodeClient.createIndexRequest(
+                    "new", "a", "{'day': '2026-03-05T07:08:09Europe/Paris'}")))
         .containsExactly(200);
 
     // Only the JDK has this zone.
-    assertThat(client.executeBulk(NodeClient.createIndexRequest("new", "a", "{'day': '2026-03-05T07:08:09SystemV/EST5'}")))
+    assertThat(
+            client.executeBulk(
+                NodeClient.createIndexRequest(
+                    "new", "a", "{'day': '2026-03-05T07:08:09SystemV/EST5'}")))
         .containsExactly(400);
   }
 

@@ -1,9 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.job.CancellationCause;
-import com.kavra.search.model.job.Job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -14,6 +10,9 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.Generation;
 import com.kavra.search.model.cluster.GenerationState;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.job.CancellationCause;
+import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -116,7 +116,8 @@ final class DisputedReplicaScenarioTest {
   /** The copy differs before the start or from the first read on, and no operator compares it. */
   @ParameterizedTest
   @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
-  void liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound(int wrongNodeIndex, boolean isRunning) {
+  void liveReindexDoesNotSwapInAMinorityThatNoComparisonHasFound(
+      int wrongNodeIndex, boolean isRunning) {
     ShopFixture shop = startShopWithDestination();
     Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
     SimulatedNode wrongNode = shop.cluster.getNodes().get(wrongNodeIndex);
@@ -168,7 +169,10 @@ final class DisputedReplicaScenarioTest {
     shop.client =
         new NodeClient(
             shop.cluster,
-            shop.cluster.getNodes().stream().filter(node -> !node.equals(taskNode)).findFirst().orElseThrow());
+            shop.cluster.getNodes().stream()
+                .filter(node -> !node.equals(taskNode))
+                .findFirst()
+                .orElseThrow());
     shop.simulator.runFor(Duration.ofSeconds(150));
     shop.waitUntilTasksEnd();
   }
@@ -196,7 +200,8 @@ final class DisputedReplicaScenarioTest {
 
   /** Gives {@code id-3} the value of {@code id-1} in the source's copy on {@code node}. */
   private static void corruptDocument(ShopFixture shop, SimulatedNode node) {
-    ShardInfo source = shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst();
+    ShardInfo source =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst();
     ShardEngine engine = getEngine(node, source.id());
     DocumentState other = engine.getDocumentState(Scenario.PARTITION, "id-1");
     engine.putDocumentState(

@@ -110,6 +110,27 @@ public final class ProxiedCluster implements AutoCloseable {
     network.block(List.of(link, link.reverse()));
   }
 
+  /** Blocks both directions between one node and every other. */
+  public void isolateNode(int nodeIndex) {
+    IntStream.range(0, nodes.size())
+        .filter(other -> other != nodeIndex)
+        .forEach(other -> cutLink(nodeIndex, other));
+  }
+
+  /** Ends every cut between the node and another. */
+  public void reconnectNode(int nodeIndex) {
+    for (LocalNode other : nodes) {
+      var link = new ProxyNetwork.Link(nodeIndex, other.index());
+      network.unblock(List.of(link, link.reverse()));
+    }
+  }
+
+  /** Kills every node at the same moment, and starts them again. */
+  public void restartAllNodes() throws IOException {
+    kill(nodes);
+    startStoppedNodes();
+  }
+
   /** Fails if a node has exited by itself. */
   public void assertNoNodeExited() {
     processes.forEach(
@@ -161,7 +182,7 @@ public final class ProxiedCluster implements AutoCloseable {
   }
 
   /** Sends {@code signalName}, such as STOP or CONT, to a running node. */
-  void sendSignal(LocalNode node, String signalName) throws IOException {
+  public void sendSignal(LocalNode node, String signalName) throws IOException {
     TestCluster.sendSignal(processes.get(node).toHandle(), signalName);
   }
 

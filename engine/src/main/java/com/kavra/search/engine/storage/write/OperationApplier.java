@@ -522,7 +522,8 @@ final class OperationApplier {
 
   private OperationOutcome requireInferredFields(byte[] json, FeatureVersion entryVersion) {
     try {
-      return requireMapping(InferenceContext.inferStoredFields(store.getMapping(), json, entryVersion));
+      return requireMapping(
+          InferenceContext.inferStoredFields(store.getMapping(), json, entryVersion));
     } catch (KavraException e) {
       if (!write.isScriptResult || !entryVersion.isAtLeast(FeatureVersion.V5)) {
         throw e;

@@ -1,6 +1,5 @@
 package com.kavra.search.server.rest.job;
 
-import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -8,6 +7,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobCounter;
@@ -169,7 +169,9 @@ final class JobRenderer {
         .put("search", progress.getCount(JobCounter.SEARCH_RETRIES));
     json.put("requests_per_second", state.requestsPerSecond()).put("throttled_until_millis", 0);
     CancellationCause cause = state.cancellationCause();
-    return state.isCancelled() ? json.put("canceled", cause == null ? "by user request" : cause.getDescription()) : json;
+    return state.isCancelled()
+        ? json.put("canceled", cause == null ? "by user request" : cause.getDescription())
+        : json;
   }
 
   private static ObjectNode renderCause(JobResult.Cause cause) {
