@@ -37,7 +37,7 @@ final class BundledTimeZones {
               .getOffset(
                   org.threeten.bp.LocalDateTime.ofEpochSecond(
                       time.toEpochSecond(ZoneOffset.UTC),
-                      time.getNano(),
+                      /* nanoOfSecond= */ 0,
                       org.threeten.bp.ZoneOffset.UTC))
               .getTotalSeconds());
     } catch (org.threeten.bp.DateTimeException e) {

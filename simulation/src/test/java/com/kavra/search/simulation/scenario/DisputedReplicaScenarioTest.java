@@ -128,7 +128,7 @@ final class DisputedReplicaScenarioTest {
       shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 5));
     }
 
-    shop.simulator.runFor(Duration.ofSeconds(120));
+    shop.simulator.runFor(Duration.ofMinutes(2));
     shop.waitUntilTasksEnd();
 
     assertThat(shop.client.getIndex(ShopFixture.ALIAS).name()).isEqualTo("source");
