@@ -61,7 +61,6 @@ final class RollingUpgradeIT {
   }
 
   @Test
-  @Tag("long")
   @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
   void olderReleaseRollsDirectly(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws IOException {

@@ -24,6 +24,7 @@ final class Follower implements Role {
   private final LogMetadata metadata;
   private final @Nullable NodeId leader;
   private final long timeoutNanos;
+  private final RejectionThrottle rejectionThrottle;
   private long lastContactNanos;
   private long round;
 
@@ -45,6 +46,7 @@ final class Follower implements Role {
     this.store = member.getStore();
     this.metadata = store.getMetadata();
     this.leader = leader;
+    this.rejectionThrottle = new RejectionThrottle(context);
     this.timeoutNanos =
         leader == null ? member.drawVoteTimeoutNanos() : drawStaggeredTimeoutNanos(member, leader);
   }
@@ -119,13 +121,10 @@ final class Follower implements Role {
     long previousIndex = append.previousIndex();
     if (!isMatch(previousIndex, append.previousTerm())) {
       checkConflict(previousIndex, append);
-      long retryIndex =
-          previousIndex > metadata.getLastIndex()
-              ? metadata.getLastIndex() + 1
-              : Math.max(metadata.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
-      sendResponse(previousIndex, retryIndex);
+      rejectAppend(append);
       return;
     }
+    rejectionThrottle.recordMatchingAppend();
     List<LogEntry> entries =
         store.hasMemoryFor(append.entries()) && admitBacklog(append) ? append.entries() : List.of();
     List<LogEntry> newEntries = skipMatchingEntries(entries);
@@ -162,6 +161,20 @@ final class Follower implements Role {
       recordLearnerProgress(append);
     }
     if (append.isHeartbeat() || (!entries.isEmpty() && newEntries.isEmpty())) {
+      sendResponse(AppendResponse.NONE, AppendResponse.NONE);
+    }
+  }
+
+  /** No response is sent before the vote is durable, and a heartbeat needs one in any case. */
+  private void rejectAppend(Append append) {
+    long previousIndex = append.previousIndex();
+    if (!store.isVoteDurable() || rejectionThrottle.tryReject(previousIndex)) {
+      long retryIndex =
+          previousIndex > metadata.getLastIndex()
+              ? metadata.getLastIndex() + 1
+              : Math.max(metadata.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
+      sendResponse(previousIndex, retryIndex);
+    } else if (append.isHeartbeat()) {
       sendResponse(AppendResponse.NONE, AppendResponse.NONE);
     }
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft;
 
+import java.util.function.Supplier;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
@@ -18,7 +19,8 @@ record RaftContext(
     RandomGenerator random,
     RaftSettings settings,
     SendWindows sendWindows,
-    FeatureVersion featureVersionAtOpening) {
+    FeatureVersion featureVersionAtOpening,
+    Supplier<FeatureVersion> featureVersion) {
 
   NodeId getLocalNode() {
     return transport.getLocalNodeId();

@@ -127,7 +127,8 @@ public final class RaftLogFactory implements LogFactory {
             splitRandom(),
             settings,
             sendWindows,
-            featureVersion);
+            featureVersion,
+            () -> featureVersion);
     return CompletableFuture.supplyAsync(
         () -> {
           LogStore store = openStore(groupId, directory, foundingVoters, checkpoint, minimumIndex);

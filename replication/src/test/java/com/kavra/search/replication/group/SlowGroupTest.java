@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.replication.ReplicationSettings;
@@ -90,6 +91,8 @@ final class SlowGroupTest {
     int entryCount = 30;
     SimulatedGroup.Node follower =
         group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    // Before version 5, the follower omits the stale rejections.
+    follower.service.setFeatureVersion(FeatureVersion.V5);
     AtomicInteger sentCount = new AtomicInteger();
     group.network.addListener(
         message -> {
