@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Replays the log of {@link GeneratedWrites} and {@link BoundaryWrites} that each release left when
@@ -26,18 +26,19 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 final class CrashedLogIT {
   /** A data directory is tied to its address. This port is above those that other tests choose. */
-  private static final int HTTP_PORT = 31_740;
+  static final int HTTP_PORT = 31_740;
+
+  private static final Path ROOT = StoredFormatFixture.ROOT.resolveSibling("crashed-logs");
 
   private static final String VERSION_PROPERTY = "kavra.format.version";
 
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"1,builtin", "2,builtin", "3,builtin", "4,builtin", "1,ratis", "2,ratis", "3,ratis"})
-  void replayGivesTheOutcomesOfTheEarlierRelease(int formatVersion, String logType)
-      throws IOException {
+  @MethodSource("listFixtures")
+  void replayGivesTheOutcomesOfTheEarlierRelease(String fixtureName) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
-      getFixture(formatVersion, logType).assertSameAnswers(cluster);
+      new StoredFormatFixture(ROOT.resolve(fixtureName)).assertSameAnswers(cluster);
     }
   }
 
@@ -57,24 +58,31 @@ final class CrashedLogIT {
           "--base-port=" + HTTP_PORT,
           "--heap=256m",
           "--set=replication.log=" + logType);
-      LocalNode node = LocalCluster.find(directory).orElseThrow().getNode(0);
-      List<Answer> answers =
-          new ArrayList<>(GeneratedWrites.sendWrites(node.getClient(), 1).getAnswers());
-      answers.addAll(BoundaryWrites.sendWrites(node.getClient()));
-      node.kill();
-
-      Files.createDirectories(fixture.directory());
-      fixture.writeAnswers(answers);
-      fixture.archiveData(node.getDataDirectory());
+      recordCrashedLog(LocalCluster.find(directory).orElseThrow().getNode(0), fixture);
     } finally {
       PreviousRelease.runClusterCommand("stop", directory);
     }
   }
 
-  private static StoredFormatFixture getFixture(int formatVersion, String logType) {
+  /** Sends the writes to {@code node}, kills it, and stores its data as {@code fixture}. */
+  static void recordCrashedLog(LocalNode node, StoredFormatFixture fixture) throws IOException {
+    List<Answer> answers =
+        new ArrayList<>(GeneratedWrites.sendWrites(node.getClient(), 1).getAnswers());
+    answers.addAll(BoundaryWrites.sendWrites(node.getClient()));
+    node.kill();
+
+    Files.createDirectories(fixture.directory());
+    fixture.writeAnswers(answers);
+    fixture.archiveData(node.getDataDirectory());
+  }
+
+  static List<String> listFixtures() throws IOException {
+    return StoredFormatFixture.listNames(ROOT);
+  }
+
+  static StoredFormatFixture getFixture(int formatVersion, String logType) {
     return new StoredFormatFixture(
-        StoredFormatFixture.ROOT
-            .resolveSibling("crashed-logs")
+        ROOT
             .resolve(
                 "version-" + formatVersion + (logType.equals("builtin") ? "" : "-" + logType)));
   }

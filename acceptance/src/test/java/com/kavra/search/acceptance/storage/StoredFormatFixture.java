@@ -41,6 +41,12 @@ record StoredFormatFixture(Path directory) {
     }
   }
 
+  static List<String> listNames(Path rootDirectory) throws IOException {
+    try (Stream<Path> directories = Files.list(rootDirectory)) {
+      return directories.map(path -> path.getFileName().toString()).sorted().toList();
+    }
+  }
+
   static TestCluster startNode(Path clusterDirectory) throws IOException {
     return TestCluster.start(
         clusterDirectory,

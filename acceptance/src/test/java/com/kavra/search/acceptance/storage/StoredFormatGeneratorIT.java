@@ -1,5 +1,7 @@
 package com.kavra.search.acceptance.storage;
 
+import com.kavra.search.model.FeatureVersion;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.TestCluster;
@@ -15,19 +17,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Writes the fixture of the current stored formats for {@link StoredFormatIT}: {@code bin/test
- * --long StoredFormatGeneratorIT -Dkavra.format.version=N}. It has {@link ListingsData}, {@link
+ * Writes the fixtures of the latest feature version for {@link StoredFormatIT} and {@link CrashedLogIT}: {@code bin/test
+ * --long StoredFormatGeneratorIT}. The former has {@link ListingsData}, {@link
  * TopicsData}, {@link OptionsData} and {@link StoresData}, log entries after a checkpoint, a
  * restored index, and a snapshot repository.
  */
 @Tag("long")
 final class StoredFormatGeneratorIT {
+  private static final int VERSION_NUMBER = FeatureVersion.LATEST.getNumber();
+
+  @Test
+  void writeCrashedLog(@TempDir Path directory) throws IOException {
+    StoredFormatFixture fixture = CrashedLogIT.getFixture(VERSION_NUMBER, "builtin");
+    assertThat(fixture.directory()).doesNotExist();
+    try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), CrashedLogIT.HTTP_PORT)) {
+      CrashedLogIT.recordCrashedLog(cluster.getNode(0), fixture);
+    }
+  }
+
   @Test
   void writeFixture(@TempDir Path directory) throws IOException {
     Path fixtureDirectory =
         StoredFormatFixture.ROOT.resolve(
-            "version-" + Integer.getInteger("kavra.format.version", 1));
-    assertThat(fixtureDirectory).as("set -Dkavra.format.version to a new number").doesNotExist();
+            "version-" + VERSION_NUMBER);
+    assertThat(fixtureDirectory).doesNotExist();
     try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
       RestClient client = cluster.getClient(0);
       ListingsData.createIndex(client);
@@ -36,6 +49,10 @@ final class StoredFormatGeneratorIT {
       OptionsData.createIndex(client);
       StoresData.createIndex(client);
       createSnapshot(client);
+      // A second restore under one name gets a primary term above 1.
+      restoreSnapshot(client, "options", "copied-");
+      restoreSnapshot(client, "listings", "restored-");
+      client.delete("/copied-options,restored-listings").requireSuccess();
       restoreSnapshot(client, "options", "copied-");
       ListingsData.changeListings(client, 10);
       StoresData.changeStores(client);
@@ -88,10 +105,36 @@ final class StoredFormatGeneratorIT {
           Answer.fetch(
               client, search.path() + "?filter_path=-hits.hits._primary_term", search.body()));
     }
+    answers.add(fetchStoredTerm(client));
+    answers.add(sendOutdatedCondition(client));
     for (String indexName : List.of("options", "copied-options", "restored-options")) {
       answers.addAll(OptionsData.fetchAnswers(new FixtureIndex(client, indexName)));
     }
     client.delete("/restored-listings,restored-options").requireSuccess();
     return answers;
+  }
+
+  private static Answer fetchStoredTerm(RestClient client) {
+    Answer answer =
+        Answer.fetch(
+            client,
+            "/copied-options/_search?filter_path=hits.hits._primary_term",
+            "{\"size\":1,\"seq_no_primary_term\":true}");
+    assertThat(answer.response().at("/hits/hits/0/_primary_term").asLong()).isGreaterThan(1);
+    return answer;
+  }
+
+  /** The term of the earlier restore stays refused only if the stored map has the name. */
+  private static Answer sendOutdatedCondition(RestClient client) {
+    long sequenceNumber =
+        client.get("/restored-listings/_doc/7").requireSuccess().get("_seq_no").asLong();
+    Answer answer =
+        Answer.fetch(
+            client,
+            "/restored-listings/_bulk?filter_path=items.index.status",
+            "{\"index\":{\"_id\":\"7\",\"if_seq_no\":%d,\"if_primary_term\":1}}\n{}\n"
+                .formatted(sequenceNumber));
+    assertThat(answer.response().at("/items/0/index/status").asInt()).isEqualTo(409);
+    return answer;
   }
 }

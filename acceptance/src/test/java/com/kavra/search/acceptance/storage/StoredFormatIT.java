@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,9 +19,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class StoredFormatIT {
   static List<String> listVersions() throws IOException {
-    try (Stream<Path> directories = Files.list(StoredFormatFixture.ROOT)) {
-      return directories.map(path -> path.getFileName().toString()).sorted().toList();
-    }
+    return StoredFormatFixture.listNames(StoredFormatFixture.ROOT);
   }
 
   @ParameterizedTest
