@@ -10,6 +10,6 @@
 
 **Cost.** In such a cluster, a new index starts above term 1, and a new alias changes the term of its index, so valid conditions get 409 once. A client that sends the constant `if_primary_term=1` fails there.
 
-**Open.** A name that is released and used again at feature version 4. Release 0.4.0 leaves the same map whether or not the alias ever existed, so the only fix is a new term for every new index. That was tried, and passes the test. It also changes what an unfinalized cluster answers, and refused every conditional write of the simulation's upgrade workload, which sends term 1. It was undone.
+**Open.** A name that is released and used again at feature version 4. Release 0.4.0 leaves the same map whether or not the alias ever existed, so the only fix is a new term for every new index. That was tried, and passes the test. It also changes what an unfinalized cluster answers, and refused every conditional write of the simulation's upgrade workload, which sends term 1. It was undone. A [narrower rule](bug-fixes-wait-for-finalization.md#a-reused-alias-repeated-a-primary-term) covers most cases.
 
-**Tests.** `PrimaryTermScenarioTest`: `aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm`, `aliasThatIsReleasedBeforeTheFinalizationGetsAnotherTermAfterIt` and `aliasOfAnIndexThatARecoveryHasLostGetsAnotherTerm`. `aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm` is expected to fail.
+**Tests.** `PrimaryTermScenarioTest`: `aliasThatPrecedesAThousandReleasedNamesGetsAnotherTerm`, `aliasThatIsReleasedBeforeTheFinalizationGetsAnotherTermAfterIt` and `aliasOfAnIndexThatARecoveryHasLostGetsAnotherTerm`.

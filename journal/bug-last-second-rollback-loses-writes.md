@@ -31,9 +31,9 @@ Applying the rule to every restart was tried in a review. It left 21 of 100 simu
 - With one of three voters down, a reboot of another stops the shard until the first returns or an operator recovers. A new container or pod counts as a reboot.
 - Up to two 32-byte writes to shared memory for each fsync of a log, and one open file for each log. Their time was not measured.
 - A node's directory in `/dev/shm`, with a page for each log, stays until the next reboot.
-- Two messages and a field of the recovery's survey need feature version 5, so the rule starts with the first restart after finalization.
+- Two messages and a field of the recovery's survey need feature version 5. [Older ones](bug-fixes-wait-for-finalization.md) serve until then.
 
-Two [further cases](bug-empty-log-votes-after-reboot.md) are fixed. A rollback that [includes the memory](bug-rolled-back-machine-votes.md) stays undetected.
+[Two lost disks of five](bug-two-lost-disks-of-five-lose-writes.md) need more answers. Two [further cases](bug-empty-log-votes-after-reboot.md) are fixed. A rollback that [includes the memory](bug-rolled-back-machine-votes.md) stays undetected.
 
 ## Test
 

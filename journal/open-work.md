@@ -9,7 +9,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
-- **The roll from 0.3.0 failed in one of four runs:** a write got 429, "no space for 73 bytes". That is the symptom of [resent backlogs](bug-stale-rejections-fill-send-queue.md), which leaders of 0.3.0 and 0.4.0 still cause, but the cause was not confirmed. The test is unchanged, and runs only with `--long`. If old leaders are the cause, the roll from 0.4.0 can fail too.
+- `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
 - **`AllAccountsIT` [ends a node](bug-all-accounts-exhaust-heap.md) on idle cores.** It needs a fix, and then five passes.
 - The repair on scarce disks refuses no write, but did not reach green health within its script in the last two runs.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
@@ -23,12 +23,12 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 8 to 23% 429s. Shedding was tuned on 2 cores, and may refuse too early on larger nodes. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
-- Add the fixtures of format 5, once no format changes any more.
+- Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
 - A deletion of an alias's write index that starts just after its other index has lost its majority stalls writes to the former. With no free byte on any disk, `DELETE` of an index gets 503, as in 0.4.0.
 - The simulation's combined operations meet no random network faults.
-- Weaker tests: `StoredFormatGeneratorIT` omits the `_primary_term` of a restored index, and only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
@@ -87,7 +87,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
 - ICU and Kuromoji were not compared with OpenSearch. No split with search replicas ran under faults on real processes.
 - No test fills the disk of a copy that the planner added.
-- No test follows a divergent copy from finalization to its repair.
 - Searchkick and Shopware have not run since geo fields and `composite` were added.
 
 ## Not started

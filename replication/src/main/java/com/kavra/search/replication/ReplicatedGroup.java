@@ -138,6 +138,9 @@ public interface ReplicatedGroup<R> {
    */
   List<NodeId> listAwaitedVoters();
 
+  /** Returns the end of the log for a peer that cannot prove its own disk current. */
+  LogEnd getLogEnd();
+
   /**
    * Returns whether this replica is a founder or has caught up as a joiner or learner, also before
    * a restart. Needs the built-in log.

@@ -82,8 +82,7 @@ final class CrashedLogIT {
 
   static StoredFormatFixture getFixture(int formatVersion, String logType) {
     return new StoredFormatFixture(
-        ROOT
-            .resolve(
-                "version-" + formatVersion + (logType.equals("builtin") ? "" : "-" + logType)));
+        ROOT.resolve(
+            "version-" + formatVersion + (logType.equals("builtin") ? "" : "-" + logType)));
   }
 }

@@ -1,26 +1,26 @@
 package com.kavra.search.acceptance.storage;
 
-import com.kavra.search.model.FeatureVersion;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.acceptance.storage.StoredFormatFixture.Answer;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Writes the fixtures of the latest feature version for {@link StoredFormatIT} and {@link CrashedLogIT}: {@code bin/test
- * --long StoredFormatGeneratorIT}. The former has {@link ListingsData}, {@link
- * TopicsData}, {@link OptionsData} and {@link StoresData}, log entries after a checkpoint, a
- * restored index, and a snapshot repository.
+ * Writes the fixtures of the latest feature version for {@link StoredFormatIT} and {@link
+ * CrashedLogIT}: {@code bin/test --long StoredFormatGeneratorIT}. The former has {@link
+ * ListingsData}, {@link TopicsData}, {@link OptionsData} and {@link StoresData}, log entries after
+ * a checkpoint, a restored index, and a snapshot repository.
  */
 @Tag("long")
 final class StoredFormatGeneratorIT {
@@ -37,9 +37,7 @@ final class StoredFormatGeneratorIT {
 
   @Test
   void writeFixture(@TempDir Path directory) throws IOException {
-    Path fixtureDirectory =
-        StoredFormatFixture.ROOT.resolve(
-            "version-" + VERSION_NUMBER);
+    Path fixtureDirectory = StoredFormatFixture.ROOT.resolve("version-" + VERSION_NUMBER);
     assertThat(fixtureDirectory).doesNotExist();
     try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
       RestClient client = cluster.getClient(0);

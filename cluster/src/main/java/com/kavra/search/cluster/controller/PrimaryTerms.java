@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  * Keeps a name from repeating a pair of {@code _seq_no} and {@code _primary_term}. Each index
  * counts {@code _seq_no} by itself, so one that takes over a name gets a term from the map's
  * operation ids. An index that is created under the name of a deleted one starts at term 1, as in
- * OpenSearch. From feature version 5 on, a name counts as used unless the map knows that it was
- * not.
+ * OpenSearch. An alias counts as used unless the map knows that it was not, which needs feature
+ * version 5.
  */
 final class PrimaryTerms {
   private PrimaryTerms() {}
@@ -122,7 +122,8 @@ final class PrimaryTerms {
   }
 
   private static boolean isUsedName(ClusterMap map, String name, IndexMetadata index) {
-    return map.wasNameReleased(name)
+    return !map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+        || map.wasNameReleased(name)
         || map.getNameResolver().findIndices(name).stream()
             .anyMatch(other -> !other.id().equals(index.id()));
   }

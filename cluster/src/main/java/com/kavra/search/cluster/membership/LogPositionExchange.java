@@ -6,12 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.TransportException;
@@ -22,13 +23,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a voter that cannot prove its disk current where the logs of its peers end (I11). A log
- * that is lost for good counts as empty, because waiting for it would save no entry. Needs feature
- * version 5. Confined to the control executor.
+ * that is lost for good counts as empty and unproven, because waiting for it would save no entry.
+ * Its own messages need feature version 5. Before that, it uses one of the recovery, and detects no
+ * replaced node. Confined to the control executor.
  */
 final class LogPositionExchange {
   /** Fails with a 503 if the receiver's log has yet to open. */
-  private static final MessageType<GroupId, LogPosition> GET_LAST_POSITION =
-      MessageType.ofRecords("membership.get_last_position", GroupId.class, LogPosition.class);
+  private static final MessageType<GroupId, LogEnd> GET_LAST_POSITION =
+      MessageType.ofRecords("membership.get_last_position", GroupId.class, LogEnd.class);
 
   private static final MessageType<Boolean, NodeId> GET_NODE_ID =
       MessageType.ofRecords("membership.get_node_id", Boolean.class, NodeId.class);
@@ -69,33 +71,40 @@ final class LogPositionExchange {
         .register(GET_NODE_ID, (_, _) -> completedFuture(environment.getLocalNodeId()));
     host.setPositionSource(
         (voter, groupId) ->
-            environment
-                .transport()
-                .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
+            (hasFeatureVersion5()
+                    ? environment
+                        .transport()
+                        .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
+                    : host.fetchRecoveryPosition(voter, groupId, REQUEST_TIMEOUT))
                 .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor));
   }
 
-  private LogPosition getLastPosition(GroupId groupId) {
-    LogPosition position = host.findLastLogPosition(groupId);
-    if (position != null) {
-      return position;
+  private boolean hasFeatureVersion5() {
+    return localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
+  }
+
+  private LogEnd getLastPosition(GroupId groupId) {
+    LogEnd end = host.findLogEnd(groupId);
+    if (end != null) {
+      return end;
     }
     if (reconciler.mayOpenReplica(groupId)) {
       throw ErrorType.UNAVAILABLE.createException("the log of %s is not open", groupId);
     }
-    return LogPosition.START;
+    return LogEnd.LOST;
   }
 
-  private CompletableFuture<LogPosition> handleFailure(NodeId voter, Throwable failure) {
+  private CompletableFuture<LogEnd> handleFailure(NodeId voter, Throwable failure) {
     NodeInfo node = localMap.getMap().findNode(voter);
     if (environment.transport().isExpelled(voter)) {
       // The group must stay lost until a recovery has skipped the numbers of that voter's entries.
       return failedFuture(failure);
     }
     if (replacedNodes.contains(voter) || (node != null && node.state() == NodeState.SUPERSEDED)) {
-      return completedFuture(LogPosition.START);
+      return completedFuture(LogEnd.LOST);
     }
     if (node != null
+        && hasFeatureVersion5()
         && KavraException.unwrap(failure) instanceof TransportException
         && recentlyCheckedNodes.add(voter)) {
       checkAddress(node);

@@ -4,10 +4,11 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.replication.GroupId;
-import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.group.DurableIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -48,10 +49,16 @@ public interface ReplicaHost {
   DurableIndexes getDurableIndexes();
 
   /** Returns the end of the log of an open replica, or null if none is open. */
-  @Nullable LogPosition findLastLogPosition(GroupId groupId);
+  @Nullable LogEnd findLogEnd(GroupId groupId);
+
+  /**
+   * Asks {@code voter} for the end of its log with a message of every release, which proves no log.
+   * The result is {@link LogEnd#LOST} if that replica is beyond repair.
+   */
+  CompletableFuture<LogEnd> fetchRecoveryPosition(NodeId voter, GroupId groupId, Duration timeout);
 
   /** See {@code ReplicationService#setPositionSource}. */
-  void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source);
+  void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> source);
 
   /** Deletes what is stored outside the directory of a deleted replica. Blocks, on any thread. */
   void forgetLog(GroupId groupId) throws IOException;

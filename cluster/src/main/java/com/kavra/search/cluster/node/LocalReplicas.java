@@ -12,6 +12,7 @@ import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.membership.ResourceReport;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.CreationPacing;
+import com.kavra.search.cluster.recovery.RecoveryMessages;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
@@ -27,13 +28,14 @@ import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
-import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.DurableIndexes;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -191,14 +193,19 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   @Override
-  public @Nullable LogPosition findLastLogPosition(GroupId groupId) {
+  public @Nullable LogEnd findLogEnd(GroupId groupId) {
     ReplicatedGroup<?> group = findGroup(groupId);
-    return group == null ? null : group.getLastLogPosition();
+    return group == null ? null : group.getLogEnd();
   }
 
   @Override
-  public void setPositionSource(
-      BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source) {
+  public CompletableFuture<LogEnd> fetchRecoveryPosition(
+      NodeId voter, GroupId groupId, Duration timeout) {
+    return RecoveryMessages.fetchLastPosition(environment.transport(), voter, groupId, timeout);
+  }
+
+  @Override
+  public void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> source) {
     replication.setPositionSource(source);
   }
 

@@ -4,14 +4,20 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.transport.MessageType;
+import com.kavra.search.transport.Transport;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The messages from the node that runs a recovery to the others. */
 public final class RecoveryMessages {
@@ -69,7 +75,7 @@ public final class RecoveryMessages {
    * @param suspendedGroups the shards that it leads, and that a recovery or deletion has suspended
    * @param soleVoterGroups the groups that have one voter according to the replica there
    * @param abstainingGroups the groups whose replica there withholds its vote until a silent voter
-   *     answers; absent before feature version 5
+   *     answers; before feature version 5, they are among {@code blockedGroups} instead
    */
   record Survey(
       long mapVersion,
@@ -134,4 +140,17 @@ public final class RecoveryMessages {
       PartitionCopy copy, List<PartitionCopy> laterCopies, List<ShardId> lostShards) {}
 
   private RecoveryMessages() {}
+
+  /** Returns the end of the log of {@code voter}, or {@link LogEnd#LOST} if it cannot open. */
+  public static CompletableFuture<LogEnd> fetchLastPosition(
+      Transport transport, NodeId voter, GroupId groupId, Duration timeout) {
+    return transport
+        .send(voter, GET_POSITION, groupId, timeout)
+        .thenApply(position -> new LogEnd(position.lastEntry(), /* isProven= */ false))
+        .exceptionallyCompose(
+            failure ->
+                KavraException.from(failure).getType() == ErrorType.VERSION_CONFLICT
+                    ? CompletableFuture.completedFuture(LogEnd.LOST)
+                    : CompletableFuture.failedFuture(failure));
+  }
 }

@@ -18,6 +18,7 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -76,23 +77,7 @@ public record RecoveryParticipant(
 
     leaveIfMembershipWasLost();
 
-    registerHandler(
-        RecoveryMessages.SURVEY,
-        (_, _) ->
-            completedFuture(
-                new Survey(
-                    localMap.getMap().getVersion(),
-                    membership.getIrreparableReplicas(),
-                    membership.getDamagedCheckpoints(),
-                    listLedGroups(),
-                    listGroups(
-                        group ->
-                            group.getStatus().isRecovered() && group.getStatus().failure() == null),
-                    listGroups(group -> group.needsCheckpoint() || group.isWaitingForNewerLog()),
-                    listSuspendedGroups(),
-                    listSoleVoterGroups(),
-                    listClosedCopies(),
-                    listGroups(group -> !group.listAwaitedVoters().isEmpty()))));
+    registerHandler(RecoveryMessages.SURVEY, (_, _) -> completedFuture(createSurvey()));
     registerHandler(RecoveryMessages.EXPEL, this::expelNodes);
     registerHandler(RecoveryMessages.GET_POSITION, (_, groupId) -> readPosition(groupId));
     registerHandler(
@@ -117,6 +102,26 @@ public record RecoveryParticipant(
           checkMapVersion(mapVersion);
           return replaceMetadataGroup(List.of(environment.getLocalNodeId()));
         });
+  }
+
+  private Survey createSurvey() {
+    boolean hasVersion5 = localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
+    Predicate<ReplicatedGroup<?>> isAbstaining = group -> !group.listAwaitedVoters().isEmpty();
+    return new Survey(
+        localMap.getMap().getVersion(),
+        membership.getIrreparableReplicas(),
+        membership.getDamagedCheckpoints(),
+        listLedGroups(),
+        listGroups(group -> group.getStatus().isRecovered() && group.getStatus().failure() == null),
+        listGroups(
+            group ->
+                group.needsCheckpoint()
+                    || group.isWaitingForNewerLog()
+                    || (!hasVersion5 && isAbstaining.test(group))),
+        listSuspendedGroups(),
+        listSoleVoterGroups(),
+        listClosedCopies(),
+        hasVersion5 ? listGroups(isAbstaining) : List.of());
   }
 
   /**

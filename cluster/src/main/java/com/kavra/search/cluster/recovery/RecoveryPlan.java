@@ -10,6 +10,7 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -199,7 +200,7 @@ public record RecoveryPlan(
         membership.isChanging()
             && surveys.values().stream()
                 .noneMatch(survey -> survey.ledGroups().contains(getGroupId(shard)));
-    List<NodeId> votingNodes = omitAbstainingNodes(groupId, membership, candidates, surveys);
+    List<NodeId> votingNodes = omitAbstainingNodes(map, groupId, membership, candidates, surveys);
     long lostMemberCount =
         membership.getVotersAndJoiners().stream()
             .filter(node -> !votingNodes.contains(node))
@@ -217,6 +218,7 @@ public record RecoveryPlan(
 
   /** An abstention ends by itself if every voter remains, or if the group has a leader. */
   private static List<NodeId> omitAbstainingNodes(
+      ClusterMap map,
       GroupId groupId,
       GroupMembership membership,
       List<NodeId> candidates,
@@ -225,8 +227,14 @@ public record RecoveryPlan(
         || surveys.values().stream().anyMatch(survey -> survey.ledGroups().contains(groupId))) {
       return candidates;
     }
+    boolean hasVersion5 = map.getFeatureVersion().isAtLeast(FeatureVersion.V5);
     Set<NodeId> abstainingNodes =
-        Maps.filterValues(surveys, survey -> survey.abstainingGroups().contains(groupId)).keySet();
+        Maps.filterValues(
+                surveys,
+                survey ->
+                    (hasVersion5 ? survey.abstainingGroups() : survey.blockedGroups())
+                        .contains(groupId))
+            .keySet();
     return candidates.stream().filter(node -> !abstainingNodes.contains(node)).toList();
   }
 

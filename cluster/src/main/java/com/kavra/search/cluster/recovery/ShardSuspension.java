@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.IndexRepair;
-import com.kavra.search.cluster.membership.UpgradeMessages;
 import com.kavra.search.cluster.move.RepeatedExport;
 import com.kavra.search.cluster.recovery.GroupRecovery.Survivor;
 import com.kavra.search.cluster.recovery.RecoveryPlan.LostGroup;
@@ -20,7 +19,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
-import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Duration;
 import java.util.List;
@@ -137,35 +135,11 @@ final class ShardSuspension {
     if (!survivor.lacksFiles()) {
       return completedFuture(List.of());
     }
+    // Release 0.3.0 lacks the messages. They store nothing that it could not read after a rollback.
     return groups
-        .retryWhileUnavailable(this::canRepeatExports)
-        .thenCompose(
-            canRepeat ->
-                canRepeat ? fetchIncomingMoves(shard, survivor) : completedFuture(List.of()));
-  }
-
-  /**
-   * Release 0.3.0 lacks the messages. They store nothing that it could not read after a rollback,
-   * so they need no finalized version once no remaining node runs it.
-   */
-  private CompletableFuture<Boolean> canRepeatExports() {
-    if (getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
-      return completedFuture(true);
-    }
-    List<NodeInfo> nodes =
-        getMap().getMembers().stream()
-            .filter(node -> !groups.plan().expelledNodes().contains(node.id()))
-            .toList();
-    return UpgradeMessages.fetchReleases(groups.environment(), nodes)
-        .thenApply(
-            releases -> {
-              if (releases.size() < nodes.size()) {
-                throw ErrorType.UNAVAILABLE.createException(
-                    "a node did not report its release; request the plan again");
-              }
-              return releases.values().stream()
-                  .allMatch(release -> release.supportsVersion(FeatureVersion.V4));
-            });
+        .requireRelease(
+            FeatureVersion.V4, "shard %s lacks the files of a move".formatted(shard.id()))
+        .thenCompose(_ -> fetchIncomingMoves(shard, survivor));
   }
 
   private CompletableFuture<List<IncomingMove>> fetchIncomingMoves(

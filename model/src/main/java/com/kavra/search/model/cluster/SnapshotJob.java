@@ -89,6 +89,11 @@ public record SnapshotJob(
         id, repository, snapshot, startEpochMillis, retainedTask, reason, resumeCount);
   }
 
+  public SnapshotJob withTask(Task newTask) {
+    return new SnapshotJob(
+        id, repository, snapshot, startEpochMillis, newTask, failure, resumeCount);
+  }
+
   public SnapshotJob withResumeCount(int count) {
     return new SnapshotJob(id, repository, snapshot, startEpochMillis, task, failure, count);
   }

@@ -7,6 +7,7 @@ import com.kavra.search.replication.CheckpointRequiredException;
 import com.kavra.search.replication.CorruptCheckpointException;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.RefusedException;
@@ -270,6 +271,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   @Override
   public boolean isWaitingForNewerLog() {
     return status.leader() == null && log.lacksAppliedEntries();
+  }
+
+  @Override
+  public LogEnd getLogEnd() {
+    return log.getLogEnd();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package com.kavra.search.replication.group;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class LogEvents implements LogListener {
   private final SerialExecutor executor;
   private final BooleanSupplier isNodeHealthy;
-  private final Function<NodeId, CompletableFuture<LogPosition>> positionSource;
+  private final @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource;
   private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
 
   /** Set on the executor. */
@@ -34,7 +36,7 @@ final class LogEvents implements LogListener {
   LogEvents(
       SerialExecutor executor,
       BooleanSupplier isNodeHealthy,
-      Function<NodeId, CompletableFuture<LogPosition>> positionSource) {
+      @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource) {
     this.positionSource = positionSource;
     this.executor = executor;
     this.isNodeHealthy = isNodeHealthy;
@@ -92,8 +94,13 @@ final class LogEvents implements LogListener {
   }
 
   @Override
-  public CompletableFuture<LogPosition> fetchLastPosition(NodeId voter) {
-    return positionSource.apply(voter);
+  public boolean canFetchLastPositions() {
+    return positionSource != null;
+  }
+
+  @Override
+  public CompletableFuture<LogEnd> fetchLastPosition(NodeId voter) {
+    return requireNonNull(positionSource).apply(voter);
   }
 
   @Override

@@ -9,6 +9,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.CorruptLogException;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
@@ -67,8 +68,7 @@ public final class ReplicationService {
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
-  private volatile BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> positionSource =
-      (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException());
+  private volatile @Nullable BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> positionSource;
 
   /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
   private record RestoreRequirement(
@@ -129,9 +129,11 @@ public final class ReplicationService {
     isNodeHealthy = isHealthy;
   }
 
-  /** Sets the implementation of {@link LogListener#fetchLastPosition}. It must not block. */
-  public void setPositionSource(
-      BiFunction<NodeId, GroupId, CompletableFuture<LogPosition>> source) {
+  /**
+   * Sets the implementation of {@link LogListener#fetchLastPosition} for the groups that are opened
+   * later. It must not block.
+   */
+  public void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> source) {
     positionSource = source;
   }
 
@@ -185,9 +187,12 @@ public final class ReplicationService {
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
+          var source = positionSource;
           LogEvents events =
               new LogEvents(
-                  executor, () -> isNodeHealthy, voter -> positionSource.apply(voter, groupId));
+                  executor,
+                  () -> isNodeHealthy,
+                  source == null ? null : voter -> source.apply(voter, groupId));
           CompletableFuture<ReplicatedGroup<R>> result = new CompletableFuture<>();
           logFactory
               .openLog(

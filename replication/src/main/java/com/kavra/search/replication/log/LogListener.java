@@ -1,7 +1,7 @@
 package com.kavra.search.replication.log;
 
 import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.LogEnd;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +40,16 @@ public interface LogListener {
     return true;
   }
 
+  /** Returns whether {@link #fetchLastPosition} is implemented. The result must not change. */
+  default boolean canFetchLastPositions() {
+    return false;
+  }
+
   /**
-   * Asks {@code voter} for the end of its log. The result is {@link LogPosition#START} if that log
-   * is lost for good, and a failure if it is unknown.
+   * Asks {@code voter} for the end of its log. The result is {@link LogEnd#LOST} if that log is
+   * lost for good, and a failure if it is unknown.
    */
-  default CompletableFuture<LogPosition> fetchLastPosition(NodeId voter) {
+  default CompletableFuture<LogEnd> fetchLastPosition(NodeId voter) {
     return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.log;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -151,6 +152,9 @@ public interface ReplicatedLog {
    * disk current. May be called on any thread.
    */
   List<NodeId> listAwaitedVoters();
+
+  /** See {@code ReplicatedGroup#getLogEnd}. */
+  LogEnd getLogEnd();
 
   /**
    * Reports a durable checkpoint, and allows the log to discard the entries before {@code

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -288,6 +289,15 @@ final class RaftLog implements ReplicatedLog {
   @Override
   public void setAcknowledgingVoters(List<List<NodeId>> voterSets) {
     member.runIfActive(() -> member.setAcknowledgingVoters(voterSets));
+  }
+
+  @Override
+  public LogEnd getLogEnd() {
+    synchronized (store) {
+      // A log that is not admitted may have replaced one with acknowledged entries.
+      return new LogEnd(
+          member.getLastPosition(), store.isProvenCurrent() && store.getVote().isAdmitted());
+    }
   }
 
   @Override

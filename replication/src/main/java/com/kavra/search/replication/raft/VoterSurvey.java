@@ -1,7 +1,7 @@
 package com.kavra.search.replication.raft;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogListener;
 import java.util.HashMap;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The election rule of a member that cannot prove its disk current (I11). It may have forgotten
  * entries that it acknowledged, so it asks the other voters for their last positions. It votes only
- * after it has heard a member of every majority that it can have belonged to, and only for a log as
- * new as each answer. It may have forgotten terms too, so it follows only a leader that those
- * answers, or a majority without it, show to be current. The rules end when the member has caught
- * up with a leader.
+ * after it has heard all of them, or a proven member of every majority that it can have belonged
+ * to, and only for a log as new as each answer. It may have forgotten terms too, so it follows only
+ * a leader that those answers, or a majority without it, show to be current. The rules end when the
+ * member has caught up with a leader.
  *
  * <p>Guarded by the member's lock.
  */
@@ -25,7 +25,7 @@ final class VoterSurvey {
   private final RaftMember member;
   private final RaftContext context;
   private final LogListener listener;
-  private final Map<NodeId, LogPosition> lastPositions = new HashMap<>();
+  private final Map<NodeId, LogEnd> answers = new HashMap<>();
   private final Set<NodeId> votersInFlight = new HashSet<>();
 
   /** The voters whose last request has failed. */
@@ -89,22 +89,25 @@ final class VoterSurvey {
             voter ->
                 hasEnoughAnswers()
                     ? hasNewerLog(voter, member.getLastPosition())
-                    : !lastPositions.containsKey(voter))
+                    : !answers.containsKey(voter))
         .toList();
   }
 
   private boolean isRequired() {
-    return !member.getStore().isProvenCurrent()
-        && context.featureVersionAtOpening().isAtLeast(FeatureVersion.V5);
+    return !member.getStore().isProvenCurrent() && listener.canFetchLastPositions();
   }
 
-  /** The voters that have not answered must be no majority together with this member. */
+  /**
+   * The voters without a proven answer, this member among them, must be no majority. The answers of
+   * all others suffice too, because every majority has an intact disk while only a minority fails.
+   */
   private boolean hasEnoughAnswers() {
-    return !member.isMajority(voter -> !lastPositions.containsKey(voter));
+    return !member.isMajority(voter -> !answers.getOrDefault(voter, LogEnd.LOST).isProven())
+        || answers.keySet().containsAll(listOtherVoters());
   }
 
   private boolean hasNewerLog(NodeId voter, LogPosition position) {
-    return lastPositions.getOrDefault(voter, LogPosition.START).compareTo(position) > 0;
+    return answers.getOrDefault(voter, LogEnd.LOST).position().compareTo(position) > 0;
   }
 
   private List<NodeId> listOtherVoters() {
@@ -139,18 +142,18 @@ final class VoterSurvey {
         listener
             .fetchLastPosition(voter)
             .whenCompleteAsync(
-                (position, _) -> member.runIfActive(() -> recordAnswer(voter, position)),
+                (end, _) -> member.runIfActive(() -> recordAnswer(voter, end)),
                 context.timerExecutor());
   }
 
-  /** {@code position} is null if the request has failed. */
-  private void recordAnswer(NodeId voter, @Nullable LogPosition position) {
+  /** {@code end} is null if the request has failed. */
+  private void recordAnswer(NodeId voter, @Nullable LogEnd end) {
     votersInFlight.remove(voter);
-    if (position == null) {
+    if (end == null) {
       silentVoters.add(voter);
     } else {
       silentVoters.remove(voter);
-      lastPositions.put(voter, position);
+      answers.put(voter, end);
     }
   }
 }

@@ -1,8 +1,8 @@
 package com.kavra.search.replication.group;
 
-import com.kavra.search.model.FeatureVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import java.time.Duration;

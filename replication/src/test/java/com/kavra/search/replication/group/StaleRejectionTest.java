@@ -24,9 +24,7 @@ final class StaleRejectionTest {
   private final AtomicInteger rejectionCount = new AtomicInteger();
 
   StaleRejectionTest(long seed) {
-    group =
-        new SimulatedGroup(
-            seed, 3, 3, ReplicationSettings.ReadBarrierMode.LEADERLESS);
+    group = new SimulatedGroup(seed, 3, 3, ReplicationSettings.ReadBarrierMode.LEADERLESS);
     leader = group.waitUntilSettled();
     follower = group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     // No message overtakes another, as on a connection.

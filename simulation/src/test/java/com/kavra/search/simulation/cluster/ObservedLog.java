@@ -1,6 +1,7 @@
 package com.kavra.search.simulation.cluster;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
@@ -152,6 +153,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   @Override
   public void setAcknowledgingVoters(List<List<NodeId>> voterSets) {
     log.setAcknowledgingVoters(voterSets);
+  }
+
+  @Override
+  public LogEnd getLogEnd() {
+    return log.getLogEnd();
   }
 
   @Override

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a name gets another index, it never repeats a pair of {@code _seq_no} and term. */
 final class PrimaryTermScenarioTest {
@@ -146,20 +145,20 @@ final class PrimaryTermScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a map of feature version 4 does not record released names",
-      withExceptions = AssertionError.class)
   void aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm() {
-    assertAliasOfFeatureVersion4GetsAnotherTerm(/* finalizesUpgrade= */ false);
+    assertReleasedAliasGetsAnotherTerm(FeatureVersion.V4, /* finalizesUpgrade= */ false);
   }
 
   @Test
   void aliasThatIsReleasedBeforeTheFinalizationGetsAnotherTermAfterIt() {
-    assertAliasOfFeatureVersion4GetsAnotherTerm(/* finalizesUpgrade= */ true);
+    assertReleasedAliasGetsAnotherTerm(FeatureVersion.V4, /* finalizesUpgrade= */ true);
+    // Its first index has term 1, as under a controller of release 0.4.0.
+    assertReleasedAliasGetsAnotherTerm(FeatureVersion.V3, /* finalizesUpgrade= */ true);
   }
 
-  private void assertAliasOfFeatureVersion4GetsAnotherTerm(boolean finalizesUpgrade) {
-    SimulationSettings settings = SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V4);
+  private void assertReleasedAliasGetsAnotherTerm(
+      FeatureVersion version, boolean finalizesUpgrade) {
+    SimulationSettings settings = SimulationSettings.DEFAULT.withFeatureVersion(version);
     shop =
         new ShopFixture(
             NodeClient.connectToController(

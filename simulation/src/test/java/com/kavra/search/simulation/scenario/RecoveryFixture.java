@@ -67,9 +67,14 @@ final class RecoveryFixture {
     return client;
   }
 
-  /** Makes the nodes fail the request for their release, as 0.3.0 does. Call it first. */
+  /** Makes the nodes fail the request for their release, as 0.3.0 does. */
   void simulateReleaseOfVersion3() {
     reportsRelease = false;
+  }
+
+  /** Reverts {@link #simulateReleaseOfVersion3}. */
+  void upgradeNodes() {
+    reportsRelease = true;
   }
 
   void loseMajorityDuringMove() {

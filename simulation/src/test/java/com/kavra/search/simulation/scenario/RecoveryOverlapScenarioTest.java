@@ -9,6 +9,7 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
@@ -159,6 +160,7 @@ final class RecoveryOverlapScenarioTest {
     List<ShardCommand> deletions = new ArrayList<>();
     ShopFixture shop =
         recoverDuringSwap(
+            FeatureVersion.LATEST,
             /* deletesSource= */ true,
             Loss.NODES,
             fixture ->
@@ -172,9 +174,32 @@ final class RecoveryOverlapScenarioTest {
     assertThat(shop.readValues("source").values()).containsOnly(3L);
   }
 
+  /** An older controller would publish the swap, and delete the only complete index. */
+  @Test
+  void recoveryDuringASwapWaitsForTheUpgradeOfTheRemainingNodes() {
+    ShopFixture shop =
+        recoverDuringSwap(
+            FeatureVersion.V4,
+            /* deletesSource= */ true,
+            Loss.NODES,
+            fixture -> {
+              var network = fixture.cluster.getNetwork();
+              network.refuseRequests(message -> message.typeName().equals("upgrade.get_release"));
+              assertThat(fixture.client.awaitStatus(fixture.client.startRecovery())).isEqualTo(409);
+              assertThat(fixture.cluster.getNewestMap().getExpelledNodes()).isEmpty();
+              network.refuseRequests(_ -> false);
+            });
+
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+    ShopFixture.writeAll(shop.client, "source", 3);
+  }
+
   private static ShopFixture recoverDuringSwap(
       boolean deletesSource, boolean isSourceMarked, Loss loss) {
     return recoverDuringSwap(
+        FeatureVersion.LATEST,
         deletesSource,
         loss,
         shop -> {
@@ -196,8 +221,11 @@ final class RecoveryOverlapScenarioTest {
    * and every node has a voter of the source, which has the value 2.
    */
   private static ShopFixture recoverDuringSwap(
-      boolean deletesSource, Loss loss, Consumer<ShopFixture> actionAfterLoss) {
-    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+      FeatureVersion version,
+      boolean deletesSource,
+      Loss loss,
+      Consumer<ShopFixture> actionAfterLoss) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5, version);
     shop.client.createIndex(
         "source",
         "{'number_of_shards':1,'number_of_replicas':4,'max_voters':5}",

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.job.Job;
@@ -51,9 +52,14 @@ final class ShopFixture {
   }
 
   static ShopFixture start(long seed, int nodeCount) {
+    return start(seed, nodeCount, FeatureVersion.LATEST);
+  }
+
+  static ShopFixture start(long seed, int nodeCount, FeatureVersion version) {
     return new ShopFixture(
         NodeClient.connectToController(
-            SimulatedCluster.start(seed, nodeCount, SimulationSettings.DEFAULT)));
+            SimulatedCluster.start(
+                seed, nodeCount, SimulationSettings.DEFAULT.withFeatureVersion(version))));
   }
 
   static WriteRequest createWrite(String name, int number, long value) {

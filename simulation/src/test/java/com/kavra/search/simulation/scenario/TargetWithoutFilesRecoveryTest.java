@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The writes of a move's target keep their outcomes if its survivor lacks the moved files. */
 final class TargetWithoutFilesRecoveryTest {
@@ -96,23 +95,25 @@ final class TargetWithoutFilesRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unfinalizedClusterMergesTheCopiesWithTheMessagesOfVersion3(boolean isMoveListed) {
+  void unfinalizedClusterMergesTheCopiesOnceNoNodeOfVersion3Remains(boolean isMoveListed) {
     RecoveryFixture unfinalized = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
-    unfinalized.simulateReleaseOfVersion3();
     unfinalized.abandonFencedSourceAfterWrites(isMoveListed);
+    unfinalized.simulateReleaseOfVersion3();
     NodeClient client = unfinalized.getClient();
     Set<String> typeNames = new HashSet<>();
     client.cluster().getNetwork().addListener(message -> typeNames.add(message.typeName()));
 
-    client.runRecovery();
-
-    assertThat(client.countDocuments(INDEX)).isEqualTo(30);
+    assertThat(client.awaitStatus(client.startRecovery())).isEqualTo(409);
     assertThat(typeNames)
         .doesNotContain(
             "raft.positions",
             "group.applied_position",
             "recovery.list_missing_imports",
             "move.repeat_export");
+    unfinalized.upgradeNodes();
+    client.runRecovery();
+
+    assertThat(client.countDocuments(INDEX)).isEqualTo(30);
   }
 
   @ParameterizedTest
@@ -123,14 +124,18 @@ final class TargetWithoutFilesRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.3.0 cannot repeat an export",
-      withExceptions = AssertionError.class)
   void recoveryBesideANodeOfVersion3KeepsTheUpdates() {
     fixture = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
     fixture.simulateReleaseOfVersion3();
+    fixture.loseTargetAfter(
+        /* sourceHostCount= */ 3, TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
+    NodeClient client = fixture.getClient();
 
-    readableSourceSuppliesTheFiles(/* sourceHostCount= */ 3);
+    assertThat(client.awaitStatus(client.startRecovery())).isEqualTo(409);
+    fixture.upgradeNodes();
+    client.runRecovery();
+
+    assertOnlyUpdatesWereApplied();
   }
 
   @ParameterizedTest

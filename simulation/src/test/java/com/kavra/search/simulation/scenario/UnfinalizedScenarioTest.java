@@ -4,52 +4,172 @@ import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.protocol.ComparisonResult;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Faults whose fixes need feature version 5. Each case also runs with that version, and passes. */
+/** Faults that a cluster must handle without the formats of feature version 5. */
 final class UnfinalizedScenarioTest {
   @Test
   void finalizedClusterPassesEveryCase() {
-    assertRolledBackDiskDoesNotVote(FeatureVersion.V5);
+    assertRolledBackDiskDoesNotVote(
+        startCluster(FeatureVersion.V5, /* nodeCount= */ 3), /* isRebooted= */ false);
     assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V5);
-    assertQueuedSnapshotHasItsAlias(FeatureVersion.V5);
+    assertQueuedSnapshotHasItsAlias(FeatureVersion.V5, /* restartsController= */ false);
+    assertQueuedSnapshotHasItsAlias(FeatureVersion.V5, /* restartsController= */ true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V3, false", "V3, true", "V4, false", "V4, true"})
+  void rolledBackDiskWaitsForTheIntactVoter(FeatureVersion version, boolean isRebooted) {
+    ShopFixture shop = startCluster(version, /* nodeCount= */ 3);
+    Set<String> typeNames = new HashSet<>();
+    shop.cluster.getNetwork().addListener(message -> typeNames.add(message.typeName()));
+    assertRolledBackDiskDoesNotVote(shop, isRebooted);
+
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.cluster.waitUntilSettled();
+
+    shop.client = NodeClient.connectToController(shop.cluster);
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+    assertThat(typeNames).doesNotContain("membership.get_last_position", "membership.get_node_id");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void recoveryEndsTheWaitForALostVoter(FeatureVersion version) {
+    ShopFixture shop = startCluster(version, /* nodeCount= */ 3);
+    assertRolledBackDiskDoesNotVote(shop, /* isRebooted= */ true);
+    shop.client = new NodeClient(shop.cluster, shop.cluster.getNodes().getLast());
+
+    shop.client.runRecovery();
+
+    ShopFixture.writeAll(shop.client, ALIAS, 3);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "release 0.4.0 does not report the end of its log to a rebooted voter",
-      withExceptions = AssertionError.class)
-  void rolledBackDiskDoesNotVote() {
-    assertRolledBackDiskDoesNotVote(FeatureVersion.V4);
+  void rebootedVoterDoesNotWaitForADamagedLog() {
+    ShopFixture shop = startCluster(FeatureVersion.V4, /* nodeCount= */ 3);
+    ShardId shardId =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex(ALIAS).id()).getFirst().id();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    shop.cluster.getNodes().forEach(node -> node.getMachine().clearSharedMemory());
+    RecoveryFixture.damageLogs(
+        shop.cluster.getNodes().subList(0, 1), ShardService.toGroupId(shardId));
+
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.cluster.waitUntilSettled();
+
+    ShopFixture.writeAll(NodeClient.connectToController(shop.cluster), ALIAS, 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a map of feature version 4 does not record released names",
-      withExceptions = AssertionError.class)
   void swapInTwoRequestsChangesTheTerm() {
     assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V4);
   }
 
   @Test
   @ExpectedToFail(
-      value = "a snapshot job of feature version 4 does not store the aliases",
+      value = "release 0.3.0 accepts only primary term 1",
       withExceptions = AssertionError.class)
-  void queuedSnapshotHasItsAlias() {
-    assertQueuedSnapshotHasItsAlias(FeatureVersion.V4);
+  void swapAtFeatureVersion3ChangesTheTerm() {
+    assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V3);
   }
 
-  private static void assertRolledBackDiskDoesNotVote(FeatureVersion version) {
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void queuedSnapshotHasItsAlias(FeatureVersion version) {
+    assertQueuedSnapshotHasItsAlias(version, /* restartsController= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot job of feature version 4 does not store the aliases",
+      withExceptions = AssertionError.class)
+  void snapshotOfAnotherControllerHasItsAlias() {
+    assertQueuedSnapshotHasItsAlias(FeatureVersion.V4, /* restartsController= */ true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V3, false", "V3, true", "V4, false", "V4, true"})
+  void finalizationRepairsADivergentCopy(FeatureVersion version, boolean isLeader) {
     ShopFixture shop = startCluster(version, /* nodeCount= */ 3);
+    ClusterMap map = shop.cluster.getNewestMap();
+    IndexId indexId = shop.client.getIndex(ALIAS).id();
+    ShardId shardId = map.getRouting(indexId).findShard(Scenario.PARTITION);
+    SimulatedNode leader = shop.cluster.findLeader(shardId).orElseThrow();
+    SimulatedNode wrongNode =
+        shop.cluster.getNodes().stream()
+            .filter(node -> node.equals(leader) == isLeader)
+            .findFirst()
+            .orElseThrow();
+    shop.simulator.runFor(Duration.ofSeconds(1));
+    getEngine(wrongNode, shardId)
+        .putDocumentState(
+            Scenario.PARTITION,
+            new DocumentState("extra", 1, 0, Listing.createSource(9, null), 0),
+            version);
+    assertThat(getEngine(wrongNode, shardId).getDocumentState(Scenario.PARTITION, "extra").source())
+        .isNotNull();
+
+    shop.simulator.waitFor(shop.client.getAdmin().finalizeUpgrade());
+    shop.simulator.runFor(Duration.ofSeconds(100));
+    shop.cluster.waitUntilSettled();
+
+    assertThat(shop.cluster.getNodes())
+        .filteredOn(
+            node ->
+                Files.exists(
+                    node.getDataDirectory()
+                        .resolve("quarantined-replicas/" + ShardService.toGroupId(shardId).name())))
+        .containsExactly(wrongNode);
+    assertThat(shop.cluster.getNodes())
+        .allSatisfy(
+            node -> {
+              assertThat(
+                      node.findReplica(shardId)
+                          .getStateMachine()
+                          .getComparisons()
+                          .getState()
+                          .lastResult()
+                          .outcome())
+                  .isEqualTo(ComparisonResult.Outcome.EQUAL);
+              shop.client = new NodeClient(shop.cluster, node);
+              assertThat(shop.readValues(ALIAS).values())
+                  .hasSize(ShopFixture.DOCUMENT_COUNT)
+                  .containsOnly(1L);
+            });
+  }
+
+  private static ShardEngine getEngine(SimulatedNode node, ShardId shardId) {
+    return node.findReplica(shardId).getStateMachine().getEngine();
+  }
+
+  private static void assertRolledBackDiskDoesNotVote(ShopFixture shop, boolean isRebooted) {
     SimulatedNode intact = shop.cluster.getNodes().get(0);
     SimulatedNode restored = shop.cluster.getNodes().get(1);
     SimulatedNode outdated = shop.cluster.getNodes().get(2);
@@ -59,6 +179,9 @@ final class UnfinalizedScenarioTest {
     ShopFixture.writeAll(new NodeClient(shop.cluster, intact), ALIAS, 2);
     List.of(intact, restored).forEach(SimulatedNode::crash);
     backup.restore();
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
 
     List.of(restored, outdated).forEach(SimulatedNode::ensureRunning);
     shop.simulator.runFor(Duration.ofSeconds(20));
@@ -77,7 +200,8 @@ final class UnfinalizedScenarioTest {
     assertThat(shop.client.getIndex(ALIAS).getPrimaryTerm()).isNotEqualTo(firstTerm);
   }
 
-  private static void assertQueuedSnapshotHasItsAlias(FeatureVersion version) {
+  private static void assertQueuedSnapshotHasItsAlias(
+      FeatureVersion version, boolean restartsController) {
     ShopFixture shop = startCluster(version, /* nodeCount= */ 6);
     var captures =
         shop.cluster
@@ -89,6 +213,11 @@ final class UnfinalizedScenarioTest {
     shop.updateAliases(
         new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS),
         new AliasAction(AliasAction.Type.ADD, "second", ALIAS));
+    if (restartsController) {
+      shop.cluster.findController().orElseThrow().restart();
+      shop.simulator.runFor(Duration.ofSeconds(10));
+      shop.client = NodeClient.connectToController(shop.cluster);
+    }
     captures.release();
 
     SnapshotInfo snapshot = shop.awaitSnapshots().getLast();
