@@ -18,7 +18,7 @@ The cost is smaller batches near the limit. Only this long test shows it, and no
 
 ## Time to settle
 
-`CheckedRound` allowed two minutes for green health, and two more for the moves. One limit of two minutes now covers both, from the end of the faults.
+`CheckedRound` allowed two minutes for green health, and two more for the moves. One limit of two minutes now covers both. It starts when the last fault is healed, and so includes the wait for a cluster that is not red.
 
 One history of 90 s with all kinds of fault, on seven nodes and three otherwise idle cores, settled 58 s after its faults had ended. Two things delay settling without any work being stuck:
 

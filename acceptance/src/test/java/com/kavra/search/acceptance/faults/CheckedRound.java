@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Runs the workload on a new index during some faults, and checks its history and the recovery. */
 public final class CheckedRound {
@@ -35,15 +36,17 @@ public final class CheckedRound {
   public static void run(
       List<RestClient> clients, long seed, Path outputDirectory, FaultPhase faultPhase)
       throws IOException {
-    run(clients, seed, outputDirectory, VoterLimit.THREE, faultPhase);
+    run(clients, seed, outputDirectory, VoterLimit.THREE, faultPhase, () -> Duration.ZERO);
   }
 
+  /** {@code getTimeSinceFaults} tells how long {@code faultPhase} ran on after its last fault. */
   static void run(
       List<RestClient> clients,
       long seed,
       Path outputDirectory,
       VoterLimit voterLimit,
-      FaultPhase faultPhase)
+      FaultPhase faultPhase,
+      Supplier<Duration> getTimeSinceFaults)
       throws IOException {
     String indexName = "faults-" + seed;
     var workload = new RecordedWorkload(clients, indexName, seed, voterLimit);
@@ -52,13 +55,15 @@ public final class CheckedRound {
       workload.start();
       faultPhase.run();
       // One limit covers the recovery and the moves, from the end of the faults.
+      Duration initialTime = getTimeSinceFaults.get();
       Stopwatch progressTime = Stopwatch.createStarted();
       new ClusterProbe(clients).waitUntilRecovered();
       workload.stop();
-      Duration remainingTime = ClusterProbe.RECOVERY_TIMEOUT.minus(progressTime.elapsed());
+      Duration remainingTime =
+          ClusterProbe.RECOVERY_TIMEOUT.minus(initialTime).minus(progressTime.elapsed());
       assertThat(remainingTime).as("time left for the moves").isGreaterThan(Duration.ofSeconds(1));
       new ClusterProbe(clients, remainingTime).waitUntilMovesEnd();
-      logEvent("settled after " + progressTime);
+      logEvent("settled after " + initialTime.plus(progressTime.elapsed()));
       workload.recordFinalState();
     } catch (RuntimeException | AssertionError e) {
       logEvent("no progress: " + e.getMessage());

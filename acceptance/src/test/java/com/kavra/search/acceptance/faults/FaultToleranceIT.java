@@ -76,12 +76,14 @@ final class FaultToleranceIT {
           cluster.getClients(),
           seed,
           directory,
+          VoterLimit.THREE,
           () -> {
             sleepUninterruptibly(Duration.ofSeconds(40));
             cluster.upgradeNodes(/* stopInterval= */ Duration.ofSeconds(5));
             CheckedRound.logEvent("upgraded");
             injector.injectUntil(FaultKind.values().length);
-          });
+          },
+          injector::getTimeSinceLastFault);
       cluster.assertNoNodeExited();
     }
   }
@@ -131,7 +133,8 @@ final class FaultToleranceIT {
               random.nextInt(Integer.MAX_VALUE),
               directory,
               voterLimit,
-              () -> injector.injectUntil(targetCount));
+              () -> injector.injectUntil(targetCount),
+              injector::getTimeSinceLastFault);
         } catch (ConditionTimeoutException e) {
           // A node that has exited is the likelier cause, and the timeout does not name it.
           cluster.assertNoNodeExited();

@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.faults.inject;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Stopwatch;
 import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.faults.inject.ProxyNetwork.Link;
 import com.kavra.search.cli.local.LocalNode;
@@ -46,6 +47,7 @@ public final class FaultInjector {
   private final List<LocalNode> damagedRunningNodes = new ArrayList<>();
   private final List<Link> blockedLinks = new ArrayList<>();
   private final NodeRotation nodeRotation;
+  private final Stopwatch timeSinceLastFault = Stopwatch.createUnstarted();
   private int faultCount;
 
   public FaultInjector(ProxiedCluster cluster, RandomGenerator random, Consumer<String> eventLog) {
@@ -58,6 +60,11 @@ public final class FaultInjector {
 
   public int getFaultCount() {
     return faultCount;
+  }
+
+  /** Returns the time since the last fault was healed, or zero before the first. */
+  public Duration getTimeSinceLastFault() {
+    return timeSinceLastFault.elapsed();
   }
 
   /** Injects and heals faults until {@link #getFaultCount} reaches {@code targetCount}. */
@@ -214,6 +221,7 @@ public final class FaultInjector {
     cluster.getNetwork().unblock(blockedLinks);
     pausedNodes.clear();
     blockedLinks.clear();
+    timeSinceLastFault.reset().start();
     eventLog.accept("healed");
   }
 
