@@ -177,16 +177,43 @@ final class SchemaCoordinator {
     IndexId destinationId =
         JobPlanner.findSwappingJob(map, change).map(JobPlanner::getDestinationId).orElse(null);
     if (destinationId == null) {
-      return applyOnIndices(map, change, _ -> true);
+      List<IndexId> openIds =
+          change.getIndexIds().stream().filter(indexId -> map.getIndex(indexId).open()).toList();
+      return openIds.size() < 2
+          ? applyOnIndices(map, change, _ -> true)
+          : applyAfter(probeShards(map, openIds), map, change, _ -> true);
     }
     // The source stays usable until the destination has the swap, which may yet be reverted.
+    return applyAfter(
+        applyOnIndices(map, change, destinationId::equals),
+        map,
+        change,
+        indexId -> !indexId.equals(destinationId));
+  }
+
+  /**
+   * Commits an entry without effect on each shard. The map shows a lost majority only after some
+   * seconds, and an index that has applied a change may refuse requests until all others have.
+   */
+  private List<CompletableFuture<Void>> probeShards(ClusterMap map, List<IndexId> indexIds) {
+    return indexIds.stream()
+        .flatMap(indexId -> getInitializedShards(map, indexId))
+        .map(shard -> context.shardClient().retirePartitions(shard, List.of()).thenAccept(_ -> {}))
+        .toList();
+  }
+
+  private List<CompletableFuture<Void>> applyAfter(
+      List<CompletableFuture<Void>> earlierSteps,
+      ClusterMap map,
+      SchemaChange change,
+      Predicate<IndexId> isIncluded) {
     return List.of(
-        Futures.collectAll(applyOnIndices(map, change, destinationId::equals))
+        Futures.collectAll(earlierSteps)
             .thenComposeAsync(
                 _ ->
                     Futures.collectAll(
                         isPending(context.getMap(), change)
-                            ? applyOnIndices(map, change, indexId -> !indexId.equals(destinationId))
+                            ? applyOnIndices(map, change, isIncluded)
                             : List.of()),
                 context.getExecutor())
             .thenAccept(_ -> {}));
