@@ -14,6 +14,7 @@ import com.kavra.search.cluster.IndexRepair;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.RecoveredGroup;
 import com.kavra.search.cluster.UpgradeStatus;
+import com.kavra.search.cluster.membership.DeletionReserve;
 import com.kavra.search.cluster.membership.MembershipMessages;
 import com.kavra.search.cluster.membership.UpgradeMessages;
 import com.kavra.search.cluster.metadata.MapExchange;
@@ -67,6 +68,9 @@ public final class ControllerClient implements ClusterAdmin {
 
   /** How long a request waits for a controller to be elected. */
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(8);
+
+  /** How long replicas that a full disk has stopped may take to open and elect a leader. */
+  private static final Duration REOPENING_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -168,7 +172,12 @@ public final class ControllerClient implements ClusterAdmin {
 
   @Override
   public CompletableFuture<Void> deleteIndices(String expression) {
-    return confirmLatestMap()
+    CompletableFuture<Boolean> release =
+        DeletionReserve.requestRelease(environment, mapSource.getMap());
+    long endNanos = executor.getMonotonicNanos() + REOPENING_TIMEOUT.toNanos();
+    return awaitUntilDeadline(
+            confirmMapAfterRelease(release, endNanos),
+            () -> "the metadata group did not confirm the cluster map")
         .thenCompose(
             map ->
                 sendChange(
@@ -427,6 +436,21 @@ public final class ControllerClient implements ClusterAdmin {
   private CompletableFuture<ClusterMap> confirmLatestMap() {
     return awaitUntilDeadline(
         mapSource.confirmLatestMap(), () -> "the metadata group did not confirm the cluster map");
+  }
+
+  /** Retries until {@code endNanos} if {@code release} has freed space on a full disk. */
+  private CompletableFuture<ClusterMap> confirmMapAfterRelease(
+      CompletableFuture<Boolean> release, long endNanos) {
+    return mapSource
+        .confirmLatestMap()
+        .exceptionallyCompose(
+            failure ->
+                release.thenComposeAsync(
+                    isReleased ->
+                        isReleased && executor.getMonotonicNanos() - endNanos < 0
+                            ? confirmMapAfterRelease(release, endNanos)
+                            : CompletableFuture.failedFuture(failure),
+                    task -> executor.schedule(RETRY_DELAY, task)));
   }
 
   /** Returns zero once the deadline has passed, and null without one. */

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * member/disk-epoch-{0,1}  written in turn, in place
  * member/expelled          the nodes that a recovery has expelled, if any
  * member/reserved-space    deleted when the disk is too full to replace member/membership
+ * member/deletion-reserve  see {@link DeletionReserve}
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
@@ -65,6 +66,7 @@ public final class DataDirectory {
   private final StoredMembership initialMembership;
   private final StoredEpochs initialEpochs;
   private final List<NodeId> initiallyExpelledNodes;
+  private final DeletionReserve deletionReserve;
   private volatile long freeBytes = Long.MAX_VALUE;
   private int nextEpochFile;
 
@@ -76,6 +78,7 @@ public final class DataDirectory {
     }
     initialMembership = getMembershipFile(member).read();
     initialEpochs = readNewestEpochs(member);
+    deletionReserve = new DeletionReserve(member.resolve("deletion-reserve"));
     initiallyExpelledNodes =
         DurableFiles.existsUnchecked(getExpulsionFile().path())
             ? getExpulsionFile().read().nodeIds()
@@ -272,9 +275,14 @@ public final class DataDirectory {
     nextEpochFile = (nextEpochFile + 1) % EPOCH_FILE_COUNT;
     try {
       freeBytes = Files.getFileStore(root).getUsableSpace();
+      deletionReserve.allocateIfMissing(freeBytes);
     } catch (IOException e) {
-      LOGGER.debug("Cannot read the free space of {}; the next write tries again", root, e);
+      LOGGER.debug("Cannot measure or reserve space in {}; the next write tries again", root, e);
     }
+  }
+
+  DeletionReserve getDeletionReserve() {
+    return deletionReserve;
   }
 
   /** Returns the free disk space as of the last {@link #writeEpochs}, without blocking. */

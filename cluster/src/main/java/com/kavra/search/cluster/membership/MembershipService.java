@@ -111,6 +111,7 @@ public final class MembershipService {
         .register(MembershipMessages.STORE_MAP, (sender, _) -> storeMapOfPeer(sender));
     UpgradeMessages.registerStoreHandler(environment.transport(), localMap, this);
     new LogPositionExchange(environment, localMap, host, reconciler).start();
+    directory.getDeletionReserve().registerHandler(environment);
     epochMonitor.start();
     reconciler.start();
     joiner.requestJoin();
@@ -220,6 +221,9 @@ public final class MembershipService {
     ClusterMap oldMap = previousMap;
     previousMap = map;
     updateAddresses(oldMap, map);
+    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+      directory.getDeletionReserve().enable(diskReserveBytes);
+    }
     if (map.findNode(localNode.id()) != null) {
 
       deleteQuarantineIfReplaced(map);

@@ -151,6 +151,25 @@ final class DiskSpaceScenarioTest {
   }
 
   @Test
+  void indexIsDeletedFromDisksWithoutAFreeByte() {
+    for (int round = 0; round < 2; round++) {
+      // Later checkpoints would free parts of the logs.
+      for (int second = 0; second < 20; second++) {
+        cluster.getNodes().forEach(node -> node.getMachine().fillDisk(0));
+        scenario.runSeconds(1);
+      }
+
+      simulator.waitFor(scenario.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
+
+      simulator.waitUntil(
+          () -> cluster.getNodes().stream().allMatch(node -> node.getReplicas().isEmpty()));
+      cluster.getNodes().forEach(node -> node.getMachine().freeDisk());
+      scenario.runSeconds(3);
+      cluster.createIndex(1, 1);
+    }
+  }
+
+  @Test
   void deletesSucceedBesideConcurrentWritesThatAreRefused() {
     cluster.getNodes().forEach(node -> node.getMachine().fillDisk(14 << 10));
     scenario.runSeconds(5);

@@ -1,0 +1,101 @@
+package com.kavra.search.cluster.membership;
+
+import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.transport.MessageType;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file that keeps the disk space for the votes and log entries of an index deletion. It is
+ * deleted only when a client requests one, so that whatever fills the disk cannot take the space
+ * first. Needs feature version 5. Thread-safe.
+ */
+public final class DeletionReserve {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DeletionReserve.class);
+
+  private static final MessageType<Boolean, Boolean> RELEASE =
+      MessageType.ofRecords("membership.release_deletion_reserve", Boolean.class, Boolean.class);
+
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The file has this fraction of the disk reserve, and eight times what a log needs to append. */
+  private static final int DISK_RESERVE_DIVISOR = 4;
+
+  private static final int BLOCK_BYTES = 1024;
+
+  private final Path path;
+
+  /** Zero until {@link #enable}. */
+  private volatile long diskReserveBytes;
+
+  DeletionReserve(Path path) {
+    this.path = path;
+  }
+
+  /**
+   * Asks the nodes of {@code map} to delete the file if their disks are full. Completes with
+   * whether any has done so. Never fails.
+   */
+  public static CompletableFuture<Boolean> requestRelease(
+      NodeEnvironment environment, ClusterMap map) {
+    return map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+        ? environment
+            .askNodes(map.getNodes(), RELEASE, true, RELEASE_TIMEOUT)
+            .thenApply(answers -> answers.containsValue(true))
+        : CompletableFuture.completedFuture(false);
+  }
+
+  void registerHandler(NodeEnvironment environment) {
+    environment
+        .transport()
+        .register(
+            RELEASE,
+            (_, _) ->
+                CompletableFuture.supplyAsync(this::releaseIfFull, environment.fileExecutor()));
+  }
+
+  void enable(long diskReserveBytes) {
+    this.diskReserveBytes = diskReserveBytes;
+  }
+
+  /** Writes the file if it is missing, and {@code freeBytes} is twice the disk reserve. Blocks. */
+  void allocateIfMissing(long freeBytes) throws IOException {
+    long sizeBytes = diskReserveBytes / DISK_RESERVE_DIVISOR;
+    if (sizeBytes == 0
+        || freeBytes < 2 * diskReserveBytes
+        || (Files.exists(path) && Files.size(path) >= sizeBytes)) {
+      return;
+    }
+    byte[] block = new byte[BLOCK_BYTES];
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(path), 64 << 10)) {
+      for (long offset = 0; offset < sizeBytes; offset += BLOCK_BYTES) {
+        output.write(block);
+      }
+    }
+  }
+
+  private boolean releaseIfFull() {
+    try {
+      boolean isReleased =
+          Files.exists(path)
+              && Files.getFileStore(path).getUsableSpace() < diskReserveBytes / DISK_RESERVE_DIVISOR
+              && Files.deleteIfExists(path);
+      if (isReleased) {
+        LOGGER.warn("Deleted {}, because the disk is full and an index is to be deleted", path);
+      }
+      return isReleased;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
