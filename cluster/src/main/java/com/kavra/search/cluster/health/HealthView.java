@@ -89,11 +89,7 @@ public record HealthView(
           "No controller answers; it needs a majority of "
               + map.getSortedNodeNames(map.getMetadataGroup().voters()));
     }
-    if (!awaitedVoters.isEmpty()) {
-      problems.add(
-          "This node cannot prove its disk current, as after a reboot, and withholds its vote until %s answer; if they are lost, run kavra recover"
-              .formatted(map.getSortedNodeNames(awaitedVoters)));
-    }
+    problems.addAll(describeAwaitedVoters(map, awaitedVoters, isReachable));
     unreachableNodes.forEach(
         node -> problems.add("Node [%s] is unreachable".formatted(node.name())));
     if (summary != null) {
@@ -139,6 +135,29 @@ public record HealthView(
         problems,
         canServe,
         summary != null && summary.refusedJoiners().contains(localNode));
+  }
+
+  /** A reachable voter gives no log position only while its log is not open. */
+  private static List<String> describeAwaitedVoters(
+      ClusterMap map, List<NodeId> awaitedVoters, Predicate<NodeId> isReachable) {
+    String prefix =
+        "This node cannot prove its disk current, as after a reboot, and withholds its vote until ";
+    List<NodeId> silentVoters = awaitedVoters.stream().filter(isReachable.negate()).toList();
+    List<NodeId> runningVoters = awaitedVoters.stream().filter(isReachable).toList();
+    List<String> problems = new ArrayList<>();
+    if (!silentVoters.isEmpty()) {
+      problems.add(
+          prefix
+              + "%s answer; if they are lost, run kavra recover"
+                  .formatted(map.getSortedNodeNames(silentVoters)));
+    }
+    if (!runningVoters.isEmpty()) {
+      problems.add(
+          prefix
+              + "the running nodes %s can open their replicas; their logs name any read error or full disk"
+                  .formatted(map.getSortedNodeNames(runningVoters)));
+    }
+    return problems;
   }
 
   private static boolean lacksMajority(ShardInfo shard, Predicate<NodeId> isVoting) {

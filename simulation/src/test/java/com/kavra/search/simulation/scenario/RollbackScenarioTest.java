@@ -1,6 +1,7 @@
 package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
@@ -213,6 +214,32 @@ final class RollbackScenarioTest {
       new NodeClient(cluster, outdated).runRecovery();
       writeDocuments(outdated, 1);
     }
+  }
+
+  @Test
+  void healthTellsARunningVoterWithAnUnreadableLogFromASilentOne() throws IOException {
+    rollBackLastSecondWithoutPeers(/* isRebooted= */ true);
+    SingleShardScenario.replaceWithDirectory(
+        intact.getDataDirectory().resolve("member/groups/shard-0/log/log/vote"));
+    ClusterNode node = restored.getClusterNode();
+    HealthMonitor monitor =
+        HealthMonitor.start(
+            node.getEnvironment(),
+            node.getMapSource(),
+            node.getReplicationService()::listAwaitedVoters);
+    simulator.runFor(Duration.ofSeconds(15));
+    assertThat(monitor.getView().problems())
+        .filteredOn(problem -> problem.contains("withholds its vote"))
+        .singleElement(STRING)
+        .contains("until [%s] answer".formatted(intact.getName()));
+
+    intact.ensureRunning();
+    simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(monitor.getView().problems())
+        .filteredOn(problem -> problem.contains("withholds its vote"))
+        .singleElement(STRING)
+        .contains("until the running nodes [%s] can open".formatted(intact.getName()));
   }
 
   @Test
