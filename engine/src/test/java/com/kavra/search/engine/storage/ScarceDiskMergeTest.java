@@ -26,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Dead documents are removed from a segment whose copy does not fit the free disk space. */
 final class ScarceDiskMergeTest {
@@ -174,10 +173,6 @@ final class ScarceDiskMergeTest {
 
   /** The export needs about 19 MB, and the disk has 21 MiB above the write reserve. */
   @Test
-  @ExpectedToFail(
-      value =
-          "an export over 8 MiB must leave 32 MiB above the reserve until it has failed 16 times",
-      withExceptions = AssertionError.class)
   void largerExportThatFitsAboveTheWriteReserveSucceedsAtOnce(@TempDir Path directory)
       throws IOException {
     try (EngineHarness harness =

@@ -20,7 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class DownloadDirectory {
   private final Path directory;
   private final RelayedFiles relayedFiles;
   private final SpaceReservations reservations;
-  private final LongSupplier minFreeBytes;
+  private final LongUnaryOperator minFreeBytes;
   private final Map<String, Long> initialSizesByFileName = new ConcurrentHashMap<>();
   private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
   private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
@@ -45,7 +45,7 @@ final class DownloadDirectory {
       Path directory,
       RelayedFiles relayedFiles,
       SpaceReservations reservations,
-      LongSupplier minFreeBytes) {
+      LongUnaryOperator minFreeBytes) {
     this.directory = directory.toAbsolutePath().normalize();
     this.relayedFiles = relayedFiles;
     this.reservations = reservations;

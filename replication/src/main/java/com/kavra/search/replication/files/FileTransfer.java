@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -112,12 +113,13 @@ public final class FileTransfer {
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
   public FileDownload download(NodeId source, String name, Path directory) {
-    return startDownload(source, name, directory, /* minFreeBytes= */ () -> 0);
+    return startDownload(source, name, directory, /* minFreeBytes= */ _ -> 0);
   }
 
   /**
    * Like {@link #download}, but fails with {@link InsufficientSpaceException} unless the logs can
-   * afterwards accept writes of half of the disk reserve.
+   * afterwards accept writes of half of the disk reserve. A source on this node deletes its files
+   * after the copy, so they count toward that half.
    *
    * @param unflushedBytes the disk space that flushes and checkpoints are about to need
    * @param reservedBytes supplies the disk space that merges and exports have reserved, on any
@@ -126,15 +128,20 @@ public final class FileTransfer {
   public FileDownload downloadLeavingReserve(
       NodeId source, String name, Path directory, long unflushedBytes, LongSupplier reservedBytes) {
     long writeLimitBytes = Math.max(diskReserveBytes, unflushedBytes + diskReserveBytes / 2);
+    boolean isLocal = source.equals(transport.getLocalNodeId());
     return startDownload(
         source,
         name,
         directory,
-        () -> reservedBytes.getAsLong() + writeLimitBytes + diskReserveBytes / 2);
+        sizeBytes ->
+            reservedBytes.getAsLong()
+                + writeLimitBytes
+                + Math.max(
+                    diskReserveBytes / 2 - (isLocal ? sizeBytes : 0), diskReserveBytes / 32));
   }
 
   private FileDownload startDownload(
-      NodeId source, String name, Path directory, LongSupplier minFreeBytes) {
+      NodeId source, String name, Path directory, LongUnaryOperator minFreeBytes) {
     DownloadKey key = new DownloadKey(source, name);
     RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
     relayedDownloads.put(key, relayedFiles);

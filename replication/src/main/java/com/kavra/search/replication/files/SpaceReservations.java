@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** The disk space that the running copies of a node have yet to fill. Thread-safe. */
 final class SpaceReservations {
@@ -18,14 +18,15 @@ final class SpaceReservations {
    * Reserves {@code sizeBytes} on the disk of {@code directory}, or throws {@link
    * InsufficientSpaceException}. The logs grow during a copy, so it must leave a tenth of its size,
    * and the disk reserve. A smaller copy leaves only its own size, so that a disk without the
-   * reserve can still be repaired. Any copy that adds bytes leaves {@code minFreeBytes}.
+   * reserve can still be repaired. Any copy that adds bytes leaves the {@code minFreeBytes} of its
+   * size.
    */
   synchronized void reserveSpace(
-      DownloadDirectory copy, Path directory, long sizeBytes, LongSupplier minFreeBytes)
+      DownloadDirectory copy, Path directory, long sizeBytes, LongUnaryOperator minFreeBytes)
       throws IOException {
     long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
     long requiredBytes =
-        sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.getAsLong());
+        sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.applyAsLong(sizeBytes));
     long reservedBytes = getRemainingBytes();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
     if (requiredBytes > freeBytes) {

@@ -14,10 +14,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileTransferTest {
   private static final NodeId SOURCE = new NodeId(1);
@@ -200,6 +203,35 @@ final class FileTransferTest {
     simulator.waitFor(first.getCompletion());
   }
 
+  /** The copy leaves 1.25 times the reserve, and the source's files then free as much again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesOfALocalSourceCountTowardTheMarginOfACopy(boolean isSourceLocal) {
+    long reserveBytes = LARGE_FILE_BYTES;
+    SimulatedMachine machine =
+        new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES + reserveBytes * 5 / 4);
+    NodeId node = new NodeId(4);
+    FileTransfer transfer = startTransfer(machine, node, reserveBytes);
+    transfer.share("set", new FileSet(sourceDirectory, FILE_NAMES, () -> {}));
+
+    CompletableFuture<?> completion =
+        transfer
+            .downloadLeavingReserve(
+                isSourceLocal ? node : SOURCE,
+                "set",
+                machine.getDataDirectory(),
+                /* unflushedBytes= */ 0,
+                /* reservedBytes= */ () -> 0)
+            .getCompletion();
+
+    if (isSourceLocal) {
+      simulator.waitFor(completion);
+    } else {
+      assertThatThrownBy(() -> simulator.waitFor(completion))
+          .hasCauseInstanceOf(InsufficientSpaceException.class);
+    }
+  }
+
   @Test
   void failsAndReleasesWhenTheSetIsNoLongerShared() {
     FileDownload download = target.download(SOURCE, "set", targetDirectory);
@@ -224,6 +256,10 @@ final class FileTransferTest {
   }
 
   private FileTransfer startTransfer(SimulatedMachine machine, NodeId node) {
+    return startTransfer(machine, node, /* diskReserveBytes= */ 0);
+  }
+
+  private FileTransfer startTransfer(SimulatedMachine machine, NodeId node, long diskReserveBytes) {
     SimulatedMachine.Boot boot = machine.boot(node);
     boot.transport().setAddress(SOURCE, SimulatedNetwork.getAddress("source"));
     boot.transport().setAddress(RELAY, SimulatedNetwork.getAddress("relay"));
@@ -233,7 +269,7 @@ final class FileTransferTest {
         boot.process().createSerialExecutor(),
         boot.process().getFileExecutor(),
         BYTES_PER_SECOND,
-        /* diskReserveBytes= */ 0);
+        diskReserveBytes);
   }
 
   private Duration measureDownload() {

@@ -56,6 +56,12 @@ public final class ExportWriter implements SnapshotWriter {
    */
   private static final long MOVE_MARGIN_BYTES = 32 << 20;
 
+  /**
+   * What the export of one partition leaves instead, unless a rewrite is freeing space. With the
+   * full margin, a node could neither give up a partition nor receive one, and so never gain space.
+   */
+  private static final long MIN_MARGIN_BYTES = 2 << 20;
+
   private final EngineContext context;
   private final StepRunner runner;
   private final List<Request> requests;
@@ -202,9 +208,12 @@ public final class ExportWriter implements SnapshotWriter {
     if (keepsWriteReserve && spareBytes >= 0) {
       long unreservedBytes = spareBytes - otherBytes;
       long smallExportBytes = Math.min(unreservedBytes / 2, MOVE_MARGIN_BYTES / 4);
+      long marginBytes =
+          requests.size() == 1 && budget.getReclaimingBytes() == 0
+              ? MIN_MARGIN_BYTES
+              : MOVE_MARGIN_BYTES;
       availableBytes =
-          Math.clamp(
-              Math.max(unreservedBytes - MOVE_MARGIN_BYTES, smallExportBytes), 0, availableBytes);
+          Math.clamp(Math.max(unreservedBytes - marginBytes, smallExportBytes), 0, availableBytes);
     }
     if (estimatedBytes > availableBytes) {
       budget.requestDiskSpace();
