@@ -6,8 +6,6 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SchemaChange;
-import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.mapping.Mapping;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -40,9 +38,8 @@ record PendingEpochWrites(WriteValidator validator) {
     Set<String> refusedIds = new HashSet<>();
     Set<String> updatedIds = new HashSet<>();
     boolean changesMapping = changesDefinitions(index, next);
-    // Searches use the published fields, and the shard checks a script's result only against the
-    // pending ones.
-    boolean admitsScripts = hasEqualFields(index.schema().mapping(), next.schema().mapping());
+    ChangedSourceKeys changedKeys =
+        ChangedSourceKeys.compute(index.schema().mapping(), next.schema().mapping());
     for (PendingWrite write : group.writes()) {
       // An update that only the pending mapping refuses is sent again, so nothing may follow it.
       if (updatedIds.contains(write.getValidated().id())) {
@@ -54,8 +51,7 @@ record PendingEpochWrites(WriteValidator validator) {
       write.validatedForPendingEpoch =
           write.validatedMapVersion == map.getVersion()
                   && write.indexScope.allowsIndex(next)
-                  && (admitsScripts
-                      || !(write.request.action() instanceof WriteAction.ScriptedUpdate))
+                  && !changedKeys.mayBeSetByScript(write.request.action())
               ? validator.tryValidateForIndex(write, next)
               : null;
       (write.validatedForPendingEpoch == null ? refusedIds : acceptedIds)
@@ -79,11 +75,6 @@ record PendingEpochWrites(WriteValidator validator) {
         && !write.getValidated().isColumnUpdate()
         && map.findIndex(index.id()) != null
         && changesDefinitions(index, map.getNewestDefinition(index.id()));
-  }
-
-  private static boolean hasEqualFields(Mapping published, Mapping pending) {
-    return published.getFields().equals(pending.getFields())
-        && published.getSize().equals(pending.getSize());
   }
 
   /** Returns false for a change that only adds fields. */

@@ -231,9 +231,6 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the coordinator cannot tell which values a script stores",
-      withExceptions = AssertionError.class)
   void scriptOfOtherFieldsSucceedsWhileAnExplicitMappingIsStalled() {
     client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1001}"));
     var _ = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
@@ -241,6 +238,19 @@ final class SchemaStallScenarioTest {
 
     assertThat(client.executeBulk(createScriptRequest(INDEX, "a", "ctx._source.value = 1003")))
         .containsExactly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the coordinator cannot tell which values a script stores under a computed key",
+      withExceptions = AssertionError.class)
+  void scriptWithAComputedKeySucceedsWhileAnExplicitMappingIsStalled() {
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1001}"));
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+    String script = "def key = 'value'; ctx._source[key] = 1003";
+
+    assertThat(client.executeBulk(createScriptRequest(INDEX, "a", script))).containsExactly(200);
   }
 
   @Test
