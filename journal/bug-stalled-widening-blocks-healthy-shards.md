@@ -29,9 +29,22 @@ It has no fraction yet, because only writes that both definitions accept pass be
 | Keep the previous schema in the shard | Changes the checkpoint, and retains large synonym lists. |
 | Abandon the change | A shard may have applied it, and one epoch must not name two schemas. |
 
-A search still gets 503 while an index's change to a new feature version is stalled, because the shards then store and count by different rules,
-and while the metadata group has no majority to confirm. `UpgradeScenarioTest.searchSucceedsWhileAShardLacksTheNewFeatureVersion` and
-`SchemaStallScenarioTest.searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority` show both, and are expected to fail.
+### During a finalization
+
+A change to feature version 5 was excluded, on the assumption that shards then store by different rules. They do not: versions 3 to 5 differ in which writes they accept
+and in how they compile a search, and the published schema selects the compilation. So such a change is now readable too, though never equivalent. A later version must check this again.
+`UpgradeScenarioTest.searchSucceedsWhileAShardLacksTheNewFeatureVersion` passes with its body unchanged, and `PendingSchemaSearchTest.resultIsUnchangedByAFinalization` compares the real engine's results.
+
+### Without a metadata majority
+
+A search still gets 503, and `SchemaStallScenarioTest.searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority` is expected to fail. These options were analysed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Skip the confirmation | The majority may be behind a cut, and have published the change. A search would then miss a field, or follow an alias, after the acknowledgement of its change. |
+| Use the pending definition once every shard has it | Nodes that reach the majority still use the published one, so two nodes would resolve one alias differently. |
+| Take a shard that still lacks the change, read after the last reply, as proof that it is unpublished | Correct, but it covers only a second fault of that shard. Shards apply a change without the metadata group, so usually all have it. |
+| Skip it for a search that means the same under both definitions | Correct, but needs a comparison of the resolved names and of the compiled search, with its field patterns. This is the option to try. |
 
 ## Cost
 

@@ -11,7 +11,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
 - **`AllAccountsIT` [ends a node](bug-all-accounts-exhaust-heap.md) on idle cores.** It needs a fix, and then five passes.
-- The repair on scarce disks refuses no write, but did not reach green health within its script in the last two runs.
+- An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
 - `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
@@ -26,7 +26,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
-- A deletion of an alias's write index that starts just after its other index has lost its majority stalls writes to the former. With no free byte on any disk, `DELETE` of an index gets 503, as in 0.4.0.
 - The simulation's combined operations meet no random network faults.
 - Weaker tests: only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 

@@ -4,17 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.search.SearchFixture.Response;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.LongWidening;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A search under the published schema has the same result once the engine has the next one. */
@@ -72,6 +75,46 @@ final class PendingSchemaSearchTest {
       fixture.setPendingSchema(next, next);
       assertThat(runSearches(fixture)).containsExactlyElementsOf(expectedOfNext);
     }
+  }
+
+  /** One engine stays at the published version, and the other stores half under the next. */
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void resultIsUnchangedByAFinalization(FeatureVersion version, @TempDir Path directory)
+      throws IOException {
+    List<List<List<?>>> results = new ArrayList<>();
+    for (FeatureVersion nextVersion : List.of(version, FeatureVersion.V5)) {
+      try (SearchFixture fixture =
+          new SearchFixture(
+              directory.resolve(nextVersion.name()),
+              "{\"title\":{\"type\":\"text\"},\"offers\":{\"type\":\"nested\"}}",
+              "{}",
+              1_024,
+              2)) {
+        IndexSchema published =
+            extendSchema(
+                    fixture.getSchema(), "{'dense':1,'sparse':1,'array':1,'offers':{'price':1}}")
+                .withFeatureVersion(version);
+        IndexSchema next = extendSchema(published, "{}").withFeatureVersion(nextVersion);
+        assertThat(next.isReadableSuccessorOf(published)).isTrue();
+        assertThat(next.isEquivalentSuccessorOf(published)).isEqualTo(nextVersion == version);
+        SplittableRandom random = new SplittableRandom(1);
+        String[] documents =
+            IntStream.range(0, 3_000)
+                .mapToObj(number -> drawDocument(random, number))
+                .toArray(String[]::new);
+        fixture.setPendingSchema(published, published);
+        fixture.addDocuments(Arrays.copyOfRange(documents, 0, 1_500));
+        fixture.setPendingSchema(next, next);
+        fixture.addDocuments(Arrays.copyOfRange(documents, 1_500, 3_000));
+        runSearches(fixture);
+
+        fixture.setPendingSchema(published, next);
+        results.add(runSearches(fixture));
+      }
+    }
+
+    assertThat(results.getLast()).containsExactlyElementsOf(results.getFirst());
   }
 
   private static List<List<?>> runSearches(SearchFixture fixture) {

@@ -92,6 +92,7 @@ public record IndexSchema(
    */
   public boolean isEquivalentSuccessorOf(IndexSchema previous) {
     return isReadableSuccessorOf(previous)
+        && featureVersion == previous.featureVersion
         && maxResultWindow >= previous.maxResultWindow
         && mapping.equals(previous.mapping)
         && analysis.equals(previous.analysis);
@@ -100,10 +101,12 @@ public record IndexSchema(
   /**
    * Returns whether this is the epoch after {@code previous}, and a search that is compiled under
    * that one can read a shard with this schema. Fields keep their ordinals and index-time analyzers
-   * in every change, but a new feature version may change what they store.
+   * in every change. The versions up to 5 differ in which writes they accept and in how they
+   * compile a search, but a mapping stores a value in the same way under each.
    */
   public boolean isReadableSuccessorOf(IndexSchema previous) {
-    return epoch == previous.epoch + 1 && featureVersion == previous.featureVersion;
+    return epoch == previous.epoch + 1
+        && (featureVersion == previous.featureVersion || featureVersion == FeatureVersion.V5);
   }
 
   /** Returns the schema of a new index. Keeps the epoch, as {@link #withFeatureVersion} does. */

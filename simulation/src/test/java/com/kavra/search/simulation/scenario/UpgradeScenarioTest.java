@@ -37,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Finalizes an upgrade from feature version 3 or 4, with a crash or a cut at each of its steps. */
 final class UpgradeScenarioTest {
@@ -169,9 +168,6 @@ final class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "shards at different feature versions store and count by different rules",
-      withExceptions = AssertionError.class)
   void searchSucceedsWhileAShardLacksTheNewFeatureVersion() {
     Scenario scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(V4));
     NodeClient client = NodeClient.connectToController(scenario.cluster);
