@@ -16,7 +16,7 @@ through joins, drains, cancellations and ten lasting faults.
 
 - A node holds a partition twice while that moves between two of its shards. One such move may pass the column limit, because a full cluster could otherwise not grow.
 - A join that failed for lack of disk space is retried, so `rebalancing` stays true. Health is green if another node holds the copy.
-- The simulated engine links no files, so the run does not check that a step keeps the disk reserve. `ScarceDiskMergeTest` does that for the real one.
+- `DiskLimitChecker` requires that copies leave the space that writes need; for that, the simulated engine links its files. It leaves out the growth of logs and metadata, which are as large as the simulated reserve, and exports, which may take the reserve after 16 failures.
 
 ## Cost
 

@@ -57,7 +57,8 @@ public final class MemoryEngine implements ShardEngine {
   /** Validates the results of scripts. Null until the schema changes after this engine opened. */
   private @Nullable Mapping changedMapping;
 
-  private record MemoryImport(List<MemoryPartition> partitions) implements PreparedImport {
+  private record MemoryImport(List<MemoryPartition> partitions, Path directory)
+      implements PreparedImport {
     @Override
     public void discard() {}
   }
@@ -66,6 +67,7 @@ public final class MemoryEngine implements ShardEngine {
   public static final int MIN_PADDED_ID_LENGTH = 200;
 
   private final ShardId shard;
+  private final PartitionFiles files;
   private final MemoryEngineFactory.NodeColumns columns;
   private final Executor fileExecutor;
   private final EngineObserver observer;
@@ -80,10 +82,12 @@ public final class MemoryEngine implements ShardEngine {
   MemoryEngine(
       ShardId shard,
       List<MemoryPartition> content,
+      PartitionFiles files,
       MemoryEngineFactory.NodeColumns columns,
       Executor fileExecutor,
       EngineObserver observer) {
     this.shard = shard;
+    this.files = files;
     this.columns = columns;
     columns.openEngines.add(this);
     this.fileExecutor = fileExecutor;
@@ -332,7 +336,15 @@ public final class MemoryEngine implements ShardEngine {
         : 0;
   }
 
-  /** A checkpoint links no file, so each one needs the size of the documents again. */
+  long countUnflushedStates() {
+    return partitions.values().stream().mapToLong(files::countUnflushedStates).sum();
+  }
+
+  @Override
+  public boolean isCheckpointWasteful() {
+    return files.hasUnusedCheckpointFile();
+  }
+
   @Override
   public long getNodeUnflushedBytes() {
     return columns.getCheckpointBytes();
@@ -354,12 +366,48 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state) {
-    Content content = new Content(state, List.copyOf(partitions.values()));
+    Content content;
+    try {
+      content =
+          new Content(
+              state,
+              columns.isEnforced
+                  ? files.linkToCheckpoint(partitions.values(), directory)
+                  : List.copyOf(partitions.values()));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(new UncheckedIOException(e));
+    }
     return CompletableFuture.runAsync(() -> content.write(directory), fileExecutor);
   }
 
   @Override
   public CompletableFuture<Void> exportPartitions(Map<PartitionId, Path> directories) {
+    return writeExports(directories, /* keepsWriteReserve= */ false);
+  }
+
+  @Override
+  public CompletableFuture<Void> exportLeavingReserve(Map<PartitionId, Path> directories) {
+    return writeExports(directories, /* keepsWriteReserve= */ true);
+  }
+
+  /** As in the real engine, a disk that lacks the write reserve already need not keep it. */
+  private long computeMaxExportBytes(boolean keepsWriteReserve) {
+    long freeBytes = files.measureFreeBytes();
+    long spareBytes = freeBytes - columns.getRequiredFreeBytes();
+    return Math.min(freeBytes / 2, keepsWriteReserve && spareBytes >= 0 ? spareBytes : freeBytes);
+  }
+
+  private CompletableFuture<Void> writeExports(
+      Map<PartitionId, Path> directories, boolean keepsWriteReserve) {
+    long sizeBytes =
+        MemoryEngineFactory.PADDED_DOCUMENT_BYTES
+            * directories.keySet().stream()
+                .mapToLong(partition -> getPartitionStatistics(partition).documentCount())
+                .sum();
+    if (columns.isEnforced && sizeBytes > computeMaxExportBytes(keepsWriteReserve)) {
+      return CompletableFuture.failedFuture(
+          new IOException("the disk lacks the space for an export of " + sizeBytes + " bytes"));
+    }
     Map<Path, Content> contents = new LinkedHashMap<>();
     directories.forEach(
         (partition, directory) ->
@@ -382,7 +430,7 @@ public final class MemoryEngine implements ShardEngine {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return new MemoryImport(Content.read(directory).partitions());
+            return new MemoryImport(Content.read(directory).partitions(), directory);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -392,12 +440,17 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public void attachPartition(PreparedImport preparedImport) {
-    ((MemoryImport) preparedImport).partitions().forEach(this::putPartition);
+    MemoryImport imported = (MemoryImport) preparedImport;
+    imported.partitions().forEach(this::putPartition);
+    if (columns.isEnforced && imported.partitions().size() == 1) {
+      files.linkFile(imported.partitions().getFirst(), Content.getFile(imported.directory()));
+    }
   }
 
   @Override
   public void dropPartition(PartitionId partition) {
     partitions.remove(partition);
+    files.recordDrop(partition);
   }
 
   @Override

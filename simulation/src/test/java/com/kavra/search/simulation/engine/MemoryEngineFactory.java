@@ -6,6 +6,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.simulated.SimulatedMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,25 +28,37 @@ public final class MemoryEngineFactory implements EngineFactory {
   /** A checkpoint or an export. */
   record Content(byte[] state, List<MemoryPartition> partitions) {
     void write(Path directory) {
-      BinaryWriter writer =
-          new BinaryWriter()
-              .writeByteArray(state)
-              .writeList(partitions, MemoryPartition.CODEC::write);
-      writer.writeInt(Arrays.hashCode(writer.toByteArray()));
       try {
-        Files.write(Files.createDirectories(directory).resolve(FILE_NAME), writer.toByteArray());
+        writeFile(getFile(Files.createDirectories(directory)));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
 
+    void writeFile(Path file) throws IOException {
+      BinaryWriter writer =
+          new BinaryWriter()
+              .writeByteArray(state)
+              .writeList(partitions, MemoryPartition.CODEC::write);
+      writer.writeInt(Arrays.hashCode(writer.toByteArray()));
+      Files.write(file, writer.toByteArray());
+    }
+
+    static Path getFile(Path directory) {
+      return directory.resolve(FILE_NAME);
+    }
+
     static Content read(Path directory) throws IOException {
-      byte[] bytes = Files.readAllBytes(directory.resolve(FILE_NAME));
+      return readFile(getFile(directory));
+    }
+
+    static Content readFile(Path file) throws IOException {
+      byte[] bytes = Files.readAllBytes(file);
       int length = bytes.length - Integer.BYTES;
       if (length < 0
           || new BinaryReader(bytes, length, Integer.BYTES).readInt()
               != Arrays.hashCode(Arrays.copyOf(bytes, length))) {
-        throw new IOException("checksum mismatch in " + directory);
+        throw new IOException("checksum mismatch in " + file);
       }
       BinaryReader reader = new BinaryReader(bytes);
       return new Content(reader.readByteArray(), reader.readList(MemoryPartition.CODEC::read));
@@ -61,7 +74,15 @@ public final class MemoryEngineFactory implements EngineFactory {
     boolean isEnforced;
 
     long getCheckpointBytes() {
-      return isEnforced ? getUsedBytes() * PADDED_DOCUMENT_BYTES : 0;
+      return isEnforced
+          ? openEngines.stream().mapToLong(MemoryEngine::countUnflushedStates).sum()
+              * PADDED_DOCUMENT_BYTES
+          : 0;
+    }
+
+    long getRequiredFreeBytes() {
+      long reserveBytes = SimulatedMachine.RAFT_SETTINGS.storage().minFreeDiskBytes();
+      return Math.max(reserveBytes, reserveBytes / 2 + getCheckpointBytes());
     }
 
     long getUsedBytes() {
@@ -89,12 +110,18 @@ public final class MemoryEngineFactory implements EngineFactory {
   }
 
   /**
-   * Makes the engines refuse new documents while they hold {@code documentCount} together, and
-   * report the disk space of their checkpoints. Their documents must have padded ids.
+   * Makes the engines refuse new documents while they hold {@code documentCount} together, use
+   * {@link PartitionFiles}, and report the disk space of their next checkpoints. Their documents
+   * must have padded ids.
    */
   public void setColumnLimit(long documentCount) {
     columns.limitBytes = documentCount;
     columns.isEnforced = true;
+  }
+
+  /** Returns the free disk space without which the node refuses writes. */
+  public long getRequiredFreeBytes() {
+    return columns.getRequiredFreeBytes();
   }
 
   @Override
@@ -120,10 +147,11 @@ public final class MemoryEngineFactory implements EngineFactory {
       Executor writerExecutor,
       Runnable layoutListener)
       throws IOException {
+    PartitionFiles files = new PartitionFiles(workingDirectory);
     List<MemoryPartition> partitions =
-        checkpointDirectory == null ? List.of() : Content.read(checkpointDirectory).partitions();
+        checkpointDirectory == null ? List.of() : files.loadCheckpoint(checkpointDirectory);
     return new MemoryEngine(
-        findShard(workingDirectory), partitions, columns, fileExecutor, observer);
+        findShard(workingDirectory), partitions, files, columns, fileExecutor, observer);
   }
 
   private static ShardId findShard(Path directory) {

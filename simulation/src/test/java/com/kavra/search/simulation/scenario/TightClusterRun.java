@@ -18,14 +18,12 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.engine.MemoryEngine;
-import com.kavra.search.simulation.engine.MemoryEngineFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -70,6 +68,7 @@ final class TightClusterRun {
   private final int documentCount;
   private final List<String> events = new ArrayList<>();
   private final PlacementStepChecker checker;
+  private final DiskLimitChecker diskChecker = new DiskLimitChecker(this::describeCluster);
   private final long columnLimit;
   private final long diskBytes;
   private SimulatedNode faultyNode;
@@ -106,15 +105,20 @@ final class TightClusterRun {
     cluster.waitUntilSettled();
     checker = new PlacementStepChecker(cluster, this::describeCluster);
     columnLimit = drawCapacity(node -> node.getEngines().getLimitedColumnBytes());
-    diskBytes = drawCapacity(node -> measureUsedDiskBytes(node) + computeRequiredFreeBytes(node));
+    diskBytes =
+        drawCapacity(node -> measureUsedDiskBytes(node) + node.getEngines().getRequiredFreeBytes());
     cluster.getNodes().forEach(node -> limitNode(node, random.nextDouble(1, 1.3)));
   }
 
   void run() {
     runSeconds(3);
     for (int event = 0; event < EVENT_COUNT; event++) {
+      cluster.getNodes().stream()
+          .filter(node -> areDisksTight && !node.equals(faultyNode))
+          .forEach(diskChecker::addNode);
       startEvent();
       waitUntilPlacementIsStable();
+      cluster.getNodes().forEach(diskChecker::removeNode);
       runSeconds(2);
       checkHealth();
     }
@@ -135,13 +139,16 @@ final class TightClusterRun {
   }
 
   private SimulatedNode startNode() {
-    return cluster.addNode("zone-" + cluster.getNodes().size() % zoneCount);
+    SimulatedNode node = cluster.addNode("zone-" + cluster.getNodes().size() % zoneCount);
+    node.setColumnLimit(UNLIMITED_DOCUMENT_COUNT);
+    return node;
   }
 
   private void limitNode(SimulatedNode node, double scale) {
     node.setColumnLimit((long) (scale * (double) columnLimit));
     if (areDisksTight) {
       node.getMachine().fillDisk((long) (scale * (double) diskBytes) - measureUsedDiskBytes(node));
+      diskChecker.addNode(node);
     }
   }
 
@@ -195,6 +202,7 @@ final class TightClusterRun {
       runFor(Duration.ofMillis(random.nextInt(1_000, 5_000)));
     }
     faultyNode = node;
+    diskChecker.removeNode(node);
     fault = LastingFault.values()[random.nextInt(LastingFault.values().length)];
     events.add(fault + " on " + node);
     List<SimulatedNode> others =
@@ -344,8 +352,9 @@ final class TightClusterRun {
       simulator.runFor(CHECK_INTERVAL);
       if (areDisksTight) {
         cluster.getNodes().stream()
-            .filter(TightClusterRun::lacksDiskReserve)
+            .filter(DiskLimitChecker::lacksDiskReserve)
             .forEach(checker::recordFullDisk);
+        diskChecker.checkNodes();
       }
       checker.checkNewestMap();
     }
@@ -412,20 +421,6 @@ final class TightClusterRun {
   private static boolean isActive(ClusterMap map, NodeId nodeId) {
     NodeInfo node = map.findNode(nodeId);
     return node != null && node.state() == NodeState.ACTIVE;
-  }
-
-  private static boolean lacksDiskReserve(SimulatedNode node) {
-    return node.getMachine().measureFreeBytes() < computeRequiredFreeBytes(node);
-  }
-
-  /** Returns the free space without which the node refuses writes. */
-  private static long computeRequiredFreeBytes(SimulatedNode node) {
-    long reserveBytes = SimulatedMachine.RAFT_SETTINGS.storage().minFreeDiskBytes();
-    return Math.max(
-        reserveBytes,
-        reserveBytes / 2
-            + node.getEngines().getLimitedColumnBytes()
-                * MemoryEngineFactory.PADDED_DOCUMENT_BYTES);
   }
 
   /** Valid while the disk has no filler. */
