@@ -99,14 +99,11 @@ public final class ControllerClient implements ClusterAdmin {
         .transport()
         .register(
             MembershipMessages.JOIN,
-            (_, join) -> {
-              if (mapSource.getMap().getVersion() == 0) {
-                throw ErrorType.UNAVAILABLE.createException(
-                    "that node has not joined a cluster yet");
-              }
-              return sendRequest(new ControllerRequest.RegisterNode(join))
-                  .thenApply(_ -> mapSource.getMap().toUpdate());
-            });
+            new JoinHandler(
+                    environment.transport(),
+                    mapSource,
+                    join -> sendRequest(new ControllerRequest.RegisterNode(join)))
+                ::handleRequest);
   }
 
   private ControllerClient(ControllerClient parent, Deadline deadline) {

@@ -71,10 +71,22 @@ final class NodeRegistry {
                 context
                     .committer()
                     .commitChanges(
-                        current ->
-                            current.hasLostMember(node.id(), mapVersion)
-                                ? List.of(new MapChange.ExpelNodes(List.of(node.id())))
-                                : planRegistration(current, request)));
+                        current -> planJoin(current, request, mapVersion)));
+  }
+
+  /** {@code mapVersion} is that of the joining node. */
+  private List<MapChange> planJoin(ClusterMap map, JoinRequest request, long mapVersion) {
+    NodeId nodeId = request.node().id();
+    if (map.hasLostMember(nodeId, mapVersion)) {
+      return List.of(new MapChange.ExpelNodes(List.of(nodeId)));
+    }
+    // Only the next lineage shows that the node is a lost member, whose replicas must be kept.
+    if (mapVersion > 0 && map.findNode(nodeId) == null && context.hasUnrecordedRecovery(map)) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "node [%s] cannot rejoin until the recovery of the metadata group has finished",
+          request.node().name());
+    }
+    return planRegistration(map, request);
   }
 
   static List<MapChange.PutNode> planDrain(ClusterMap map, List<String> nodeNames) {

@@ -89,7 +89,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     }
     return group.survivors().isEmpty()
         ? describeMissingSurvivor(plan, group, shard)
-        : "Acknowledged writes and moved-in partitions that no survivor received are lost, and deleted documents may reappear.";
+        : "Acknowledged writes, reindexed documents and moved-in partitions that no survivor received are lost, and deleted documents may reappear.";
   }
 
   private static String describeMissingSurvivor(
