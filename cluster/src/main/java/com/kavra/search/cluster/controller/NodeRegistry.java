@@ -70,8 +70,7 @@ final class NodeRegistry {
             mapVersion ->
                 context
                     .committer()
-                    .commitChanges(
-                        current -> planJoin(current, request, mapVersion)));
+                    .commitChanges(current -> planJoin(current, request, mapVersion)));
   }
 
   /** {@code mapVersion} is that of the joining node. */

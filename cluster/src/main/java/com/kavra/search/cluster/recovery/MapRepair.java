@@ -132,12 +132,32 @@ final class MapRepair {
         // The source has ended the move before the survey.
         addChange(new MapChange.RemoveMove(move.get().id()));
       } else if (!isSourceStale(move.get(), copies)) {
+        replaceOutdatedSource(move.get(), copies);
         return;
       }
     }
     ShardId owner = selectOwner(copies, mappedOwner);
     assignPartition(partition, owner);
     copies.forEach(copy -> adoptUnlistedMove(copy, owner));
+  }
+
+  /**
+   * The log of a lost source may end before it received the partition, or before another copy does.
+   * A target that may be reopened can have taken over, so the newest copy continues that move.
+   */
+  private void replaceOutdatedSource(MoveInfo move, List<Copy> copies) {
+    ShardId owner = selectOwner(copies, move.source());
+    if (survey.hasMajority(move.source())
+        || survey.mayReopen(move.source())
+        || owner.equals(move.source())
+        || survey.hasMajority(owner)) {
+      return;
+    }
+    addChange(new MapChange.RemoveMove(move.id()));
+    assignPartition(move.partition(), owner);
+    if (survey.hasNoCopy(move.target())) {
+      addAbortedMove(move.id(), move.partition(), owner, move.target());
+    }
   }
 
   private boolean hasCompleted(MoveInfo move, List<Copy> copies) {
@@ -248,17 +268,15 @@ final class MapRepair {
     }
     ShardId target = state.successor() == null ? copy.shardId() : state.successor().shardId();
     if (!target.equals(owner) && map.findShard(target) != null) {
-      addChange(
-          new MapChange.PutMove(
-              new MoveInfo(
-                  state.epoch(),
-                  indexId,
-                  copy.content().id(),
-                  owner,
-                  target,
-                  0,
-                  /* abortRequested= */ true)));
+      addAbortedMove(state.epoch(), copy.content().id(), owner, target);
     }
+  }
+
+  private void addAbortedMove(long epoch, PartitionId partition, ShardId source, ShardId target) {
+    addChange(
+        new MapChange.PutMove(
+            new MoveInfo(
+                epoch, indexId, partition, source, target, 0, /* abortRequested= */ true)));
   }
 
   /** The partitions of an opening generation have had no write, so other shards can take them. */

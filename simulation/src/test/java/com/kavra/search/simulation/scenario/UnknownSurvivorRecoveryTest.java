@@ -1,9 +1,9 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.cluster.metadata.MetadataReplica;
-import com.kavra.search.replication.ReplicatedGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.metadata.MetadataReplica;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
