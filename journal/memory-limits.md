@@ -138,7 +138,7 @@ large searches and points in time, while indexing is paused and resumed. Merges 
 | Fetched and returned sources count whole G1 regions, and an expected reply 4 MB | 2 | 0 | 406 | 469 |
 
 A heap dump of 427 MB had 37 MB in the unused ends of regions, of which 13 behind fetched sources and 8 behind term statistics. The latter are still not counted.
-A node exited at 477 MB, so the margin is small, and two runs do not prove it. The next suspect is a remote shard's reply, which is decoded before its search reserves it.
+A node exited at 477 MB, so the margin is small, and two runs do not prove it. The cause of later exits was [the frames of remote replies](bug-all-accounts-exhaust-heap.md).
 On 1 GB no node exited in two runs. The accounts held at most 826 of 864 MB, and a full collection left at most 865.
 
 ### Expected replies of a paused leader

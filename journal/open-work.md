@@ -10,11 +10,10 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Crashes, stalls and health
 
 - `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
-- **`AllAccountsIT` [ends a node](bug-all-accounts-exhaust-heap.md) on idle cores.** It needs a fix, and then five passes.
 - An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
-- `RequestLimitsIT` and `RetainedHeapIT` have one node, so they miss the replies of other nodes. Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
-- Indices that share synonyms are each charged for them. The pattern estimate is untried with nested repetitions and many Unicode classes.
+- Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
+- Indices that share synonyms are each charged for them.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
 - Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
@@ -81,7 +80,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Tests
 
 - Two [histories](fault-testing.md) on an overloaded machine missed the two-minute limit of progress. [Seven tests are weaker](test-review.md) than in 0.3.0.
-- Not run since the last changes to their code: `AllAccountsIT`, the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
+- Not run since the last changes to their code: the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
 - Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
 - ICU and Kuromoji were not compared with OpenSearch. No split with search replicas ran under faults on real processes.

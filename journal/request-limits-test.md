@@ -30,6 +30,11 @@ Allocated bytes were no measure of work, because scoring allocates nothing. CPU 
 
 A poll in `Scratch`, which every batch uses, would be one place. But shared indexes are built with it under a lock, and must not fail halfway.
 
+## Other nodes
+
+Two peers of 1 GB join, and the metered node only coordinates. A default test fetches up to 200 MB of sources through it, which [ended it](bug-all-accounts-exhaust-heap.md).
+A long test sends it the generated searches, and `RetainedHeapIT` runs its cycles in such a cluster too.
+
 ## What a node retains
 
 `RetainedHeapIT` creates indices, changes their synonyms, opens a point in time, runs a task and deletes them. After 1,000 such cycles the live heap was

@@ -20,6 +20,10 @@
       <artifactId>kavra-scheduler</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.kavra.search</groupId>
+      <artifactId>kavra-testing</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -38,6 +38,7 @@ These are in no account, and have a bound for the node:
 | Compiled expressions; fuzzy automata | 8 MB each |
 | Kuromoji's dictionary, from its first use | 5.5 MB |
 | Send queues | H/4 to 3H/8, in direct memory |
+| Frames being received, other than the replies of reads | One for each connection, in chunks of 64 KB |
 
 ## Requests
 

@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.function.IntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -96,11 +97,17 @@ public final class FencedTransport implements Transport {
   @Override
   public <Q, R> CompletableFuture<R> send(
       NodeId node, MessageType<Q, R> type, Q request, Duration timeout) {
+    return send(node, type, request, timeout, _ -> {});
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> send(
+      NodeId node, MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
     return isExpelled(node)
         ? failedFuture(
             new TransportException(
                 TransportException.Reason.UNREACHABLE, "node " + node + " was expelled"))
-        : delegate.send(node, type, request, timeout);
+        : delegate.send(node, type, request, timeout, responseReserver);
   }
 
   @Override

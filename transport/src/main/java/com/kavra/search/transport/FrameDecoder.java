@@ -1,5 +1,9 @@
 package com.kavra.search.transport;
 
+import com.kavra.search.model.codec.BinaryWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.nio.ByteBuffer;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.transport.Frames.Handshake;
 import io.netty.buffer.ByteBuf;
@@ -11,8 +15,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a connection's bytes into the handshake and the frames that follow it. Each frame is
- * copied once, into an array of its own that codecs may keep.
+ * Splits a connection's bytes into the handshake and the frames that follow it. A large frame is held in chunks, since G1 can fail to allocate one large array in a heap that has the room.
  *
  * <p>Confined to the channel's event loop.
  */
@@ -22,14 +25,25 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
   private boolean hasHandshake;
   private int frameLength;
   private int lengthByteCount;
-  private byte @Nullable [] frame;
-  private int frameByteCount;
+  private int missingFrameBytes;
+  private boolean isFrameDiscarded;
+  private Queue<ByteBuffer> completeChunks = new ArrayDeque<>();
+  private @Nullable ByteBuffer chunk;
 
   /** Receives the peer's identity. An exception closes the connection. */
   abstract void onHandshake(ChannelHandlerContext context, Handshake handshake);
 
   /** Receives a frame's body. An exception closes the connection. */
   abstract void onFrame(BinaryReader reader);
+
+  /**
+   * Returns whether to keep a frame of several chunks. Otherwise its bytes are skipped.
+   *
+   * @param prefix reads the first chunk
+   */
+  boolean admitLargeFrame(BinaryReader prefix, int frameBytes) {
+    return true;
+  }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
@@ -52,10 +66,14 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
     ByteBuf input = (ByteBuf) message;
     try {
       while (input.isReadable() && context.channel().isOpen()) {
-        if (frame == null) {
+        if (missingFrameBytes == 0) {
           readLengthByte(input);
+        } else if (isFrameDiscarded) {
+          int byteCount = Math.min(input.readableBytes(), missingFrameBytes);
+          input.skipBytes(byteCount);
+          missingFrameBytes -= byteCount;
         } else {
-          readBody(context, input, frame);
+          readBody(context, input);
         }
       }
     } finally {
@@ -73,25 +91,47 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
       throw new IllegalArgumentException(
           "frame length must be from 1 to %d, got %d".formatted(maxLength, frameLength));
     }
-    frame = new byte[frameLength];
+    missingFrameBytes = frameLength;
+    isFrameDiscarded = false;
     frameLength = 0;
     lengthByteCount = 0;
-    frameByteCount = 0;
   }
 
-  private void readBody(ChannelHandlerContext context, ByteBuf input, byte[] body) {
-    int byteCount = Math.min(input.readableBytes(), body.length - frameByteCount);
-    input.readBytes(body, frameByteCount, byteCount);
-    frameByteCount += byteCount;
-    if (frameByteCount < body.length) {
+  private void readBody(ChannelHandlerContext context, ByteBuf input) {
+    ByteBuffer current =
+        chunk == null
+            ? ByteBuffer.allocate(Math.min(missingFrameBytes, BinaryWriter.CHUNK_BYTES))
+            : chunk;
+    int byteCount = Math.min(input.readableBytes(), current.remaining());
+    input.readBytes(current.array(), current.position(), byteCount);
+    current.position(current.position() + byteCount);
+    missingFrameBytes -= byteCount;
+    chunk = current.hasRemaining() ? current : null;
+    if (chunk == null) {
+      addChunk(context, current.flip());
+    }
+  }
+
+  private void addChunk(ChannelHandlerContext context, ByteBuffer complete) {
+    if (!completeChunks.isEmpty()) {
+      completeChunks.add(complete);
+      if (missingFrameBytes == 0) {
+        BinaryReader reader = BinaryReader.createChunked(completeChunks);
+        completeChunks = new ArrayDeque<>();
+        onFrame(reader);
+      }
       return;
     }
-    frame = null;
-    if (hasHandshake) {
-      onFrame(new BinaryReader(body));
-    } else {
-      onHandshake(context, Handshake.decode(new BinaryReader(body)));
+    BinaryReader reader = new BinaryReader(complete.array());
+    if (!hasHandshake) {
+      onHandshake(context, Handshake.decode(reader));
       hasHandshake = true;
+    } else if (missingFrameBytes == 0) {
+      onFrame(reader);
+    } else if (admitLargeFrame(reader, complete.remaining() + missingFrameBytes)) {
+      completeChunks.add(complete);
+    } else {
+      isFrameDiscarded = true;
     }
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.function.IntConsumer;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Frames.Handshake;
@@ -105,6 +106,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   @Override
   public <Q, R> CompletableFuture<R> send(
       NodeId node, MessageType<Q, R> type, Q request, Duration timeout) {
+    return send(node, type, request, timeout, _ -> {});
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> send(
+      NodeId node, MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
     if (isClosed) {
       return failAsUnreachable(type, "the transport is closed");
     }
@@ -114,7 +121,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     Peer peer = peers.get(node);
     return peer == null
         ? failAsUnreachable(type, "node " + node + " has no known address")
-        : peer.getConnection(type.lane()).send(type, request, timeout);
+        : peer.getConnection(type.lane()).send(type, request, timeout, responseReserver);
   }
 
   @Override
@@ -127,7 +134,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         localHandshake.withCompatibility(localHandshake.compatibility().withoutRequiredVersion());
     OutboundConnection connection =
         new OutboundConnection(channelFactory, type.lane(), () -> handshake, address, null);
-    CompletableFuture<R> response = connection.send(type, request, timeout);
+    CompletableFuture<R> response = connection.send(type, request, timeout, _ -> {});
     response.whenComplete((_, _) -> connection.close());
     return response;
   }

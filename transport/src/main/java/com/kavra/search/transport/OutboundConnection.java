@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.KavraException;
@@ -45,6 +46,7 @@ final class OutboundConnection {
       long requestId,
       String typeName,
       Codec<R> responseCodec,
+      IntConsumer responseReserver,
       long deadlineNanos,
       CompletableFuture<R> response) {
 
@@ -94,7 +96,7 @@ final class OutboundConnection {
     this.sendQueue = new SendQueue<>(eventLoop, this::acceptMessages);
   }
 
-  <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout) {
+  <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
     long requestId = lastRequestId.incrementAndGet();
     BinaryWriter frame;
     try {
@@ -108,6 +110,7 @@ final class OutboundConnection {
             requestId,
             type.name(),
             type.responseCodec(),
+            responseReserver,
             System.nanoTime() + timeout.toNanos(),
             new CompletableFuture<>());
     if (!sendQueue.offer(new Message(frame, call))) {
@@ -265,6 +268,22 @@ final class OutboundConnection {
       localHandshake.get().compatibility().checkPeer(handshake.compatibility());
       isEstablished = true;
       writeMessages(context.channel(), takeUnwrittenMessages());
+    }
+
+    @Override
+    boolean admitLargeFrame(BinaryReader prefix, int frameBytes) {
+      Call<?> call = writtenCalls.get(prefix.readVarLong());
+      if (call == null) {
+        return false;
+      }
+      try {
+        call.responseReserver().accept(frameBytes);
+        return true;
+      } catch (KavraException e) {
+        writtenCalls.remove(call.requestId());
+        call.response().completeExceptionally(e);
+        return false;
+      }
     }
 
     @Override

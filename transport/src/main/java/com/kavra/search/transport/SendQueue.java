@@ -94,7 +94,9 @@ final class SendQueue<T extends SendQueue.Item> {
   }
 
   private static ByteBuf appendFrame(ByteBuf output, BinaryWriter frame) {
-    return output.writeIntLE(frame.getSize()).writeBytes(frame.getBuffer(), 0, frame.getSize());
+    output.writeIntLE(frame.getSize());
+ frame.visitChunks(output::writeBytes);
+ return output;
   }
 
   private static long getCharge(Item item) {

@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.function.IntConsumer;
 import com.kavra.search.model.NodeId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -27,6 +28,22 @@ public interface Transport {
    */
   <Q, R> CompletableFuture<R> send(
       NodeId node, MessageType<Q, R> type, Q request, Duration timeout);
+
+  /**
+   * Like {@link #send(NodeId, MessageType, Object, Duration)}, for a response that may be large.
+   *
+   * @param responseReserver gets the size of an encoded response of over 64 KB, on an I/O thread,
+   *     before that is allocated. If it throws a {@code KavraException}, the response is discarded,
+   *     and the future fails with it. A transport that encodes nothing does not call it.
+   */
+  default <Q, R> CompletableFuture<R> send(
+      NodeId node,
+      MessageType<Q, R> type,
+      Q request,
+      Duration timeout,
+      IntConsumer responseReserver) {
+    return send(node, type, request, timeout);
+  }
 
   /**
    * Like {@link #send}, to whichever node listens on {@code address}. For contacting seeds, which

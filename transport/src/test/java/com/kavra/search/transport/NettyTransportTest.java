@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,6 +121,32 @@ final class NettyTransportTest {
 
     assertThat(client.send(SERVER, read, "", TIMEOUT).join()).isEqualTo(String.join("", texts));
     assertThat(threadNames).singleElement().asString().containsPattern("(?i)" + threadNamePattern);
+  }
+
+  @Test
+  void discardsALargeResponseThatItsSenderCannotReserve() throws IOException {
+    startServer(null).register(ECHO, (_, text) -> completedFuture(text));
+    NettyTransport client = startClient(null);
+    String text = "x".repeat(1_000_000);
+    KavraException refusal = ErrorType.BUSY.createException("no memory");
+    List<Integer> reservedSizes = new CopyOnWriteArrayList<>();
+
+    CompletableFuture<String> refused =
+        client.send(
+            SERVER,
+            ECHO,
+            text,
+            TIMEOUT,
+            _ -> {
+              throw refusal;
+            });
+    CompletableFuture<String> small = client.send(SERVER, ECHO, "a", TIMEOUT, reservedSizes::add);
+    CompletableFuture<String> large = client.send(SERVER, ECHO, text, TIMEOUT, reservedSizes::add);
+
+    assertThat(getFailure(refused)).isSameAs(refusal);
+    assertThat(small.join()).isEqualTo("a");
+    assertThat(large.join()).isEqualTo(text);
+    assertThat(reservedSizes).containsExactly(text.length() + 5);
   }
 
   @Test

@@ -47,6 +47,13 @@ record LimitRequest(
         isRepeatable);
   }
 
+  /** Adds {@code parameter}, such as {@code timeout=1s}, to the query string. */
+  LimitRequest withParameter(String parameter) {
+    String separator = path.contains("?") ? "&" : "?";
+    return new LimitRequest(
+        subject, context, method, path + separator + parameter, body, isRepeatable);
+  }
+
   @Override
   public String toString() {
     return subject + ", " + context;

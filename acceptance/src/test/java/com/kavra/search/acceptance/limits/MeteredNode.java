@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.limits;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -26,8 +27,13 @@ import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 
-/** The process of a single node with a small heap, which a {@link NodeMeter} observes. */
+/** The process of a node with a small heap, which a {@link NodeMeter} observes. */
 final class MeteredNode implements AutoCloseable {
+  private static final int TRANSPORT_PORT_OFFSET = 1000;
+
+  private final Path directory;
+  private final int port;
+  private final List<MeteredNode> peers = new ArrayList<>();
   private final Process process;
   private final Path logFile;
   private final RestClient client;
@@ -35,14 +41,20 @@ final class MeteredNode implements AutoCloseable {
 
   /** Its snapshot repositories must be below {@code directory}. */
   MeteredNode(Path directory) throws IOException {
-    int port = TestCluster.findBasePort(2);
+    this(directory, "node-0", "256m", /* seedAddress= */ "");
+  }
+
+  private MeteredNode(Path directory, String name, String heapSize, String seedAddress)
+      throws IOException {
+    this.directory = directory;
+    port = TestCluster.findBasePort(2);
     logFile = directory.resolve("node.log");
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("kavra.home"), "config", "jvm.options"),
-                "-Xms256m",
-                "-Xmx256m",
+                "-Xms" + heapSize,
+                "-Xmx" + heapSize,
                 "-Xmn12m",
                 "-XX:+UseSerialGC",
                 "-XX:MarkSweepDeadRatio=0",
@@ -55,7 +67,7 @@ final class MeteredNode implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
                 directory.toString(),
-                Integer.toString(port))
+                Integer.toString(port), name, seedAddress)
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -66,6 +78,25 @@ final class MeteredNode implements AutoCloseable {
         .failFast(() -> assertRunning("its start"))
         .ignoreException(UncheckedIOException.class)
         .until(() -> meterClient.get("/reading").isSuccess());
+  }
+
+  /** Starts two more nodes in this node's cluster. Their heaps allow larger replies than its own. */
+  void startPeers() throws IOException {
+    for (String name : List.of("node-1", "node-2")) {
+      peers.add(
+          new MeteredNode(
+              Files.createDirectory(directory.resolve(name)),
+              name,
+              "1g",
+              "127.0.0.1:" + (port + TRANSPORT_PORT_OFFSET)));
+    }
+    client.get("/_cluster/health?wait_for_nodes=3&timeout=100s").requireSuccess();
+  }
+
+  /** Starts the peers, and lets only them hold new indices. */
+  void becomeCoordinator() throws IOException {
+    startPeers();
+    client.post("/_kavra/nodes/node-0/drain", "").requireSuccess();
   }
 
   RestClient getClient() {
@@ -109,6 +140,7 @@ final class MeteredNode implements AutoCloseable {
 
   @Override
   public void close() {
+    peers.forEach(MeteredNode::close);
     process.destroyForcibly().onExit().join();
   }
 
@@ -135,7 +167,9 @@ final class MeteredNode implements AutoCloseable {
           NodeConfig.parse(
               Map.of(
                   "node.name",
-                  "node-0",
+                  arguments[2],
+                  "cluster.seeds",
+                  arguments[3],
                   "data.directory",
                   arguments[0] + "/data",
                   "path.repo",
@@ -143,8 +177,8 @@ final class MeteredNode implements AutoCloseable {
                   "http.port",
                   Integer.toString(port),
                   "transport.port",
-                  Integer.toString(port + 1000)),
-              /* bootstrap= */ true));
+                  Integer.toString(port + TRANSPORT_PORT_OFFSET)),
+              /* bootstrap= */ arguments[3].isEmpty()));
       HttpServer server =
           HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port + 1), 0);
       serveValue(server, "/endpoints", NodeMeter::listEndpoints);

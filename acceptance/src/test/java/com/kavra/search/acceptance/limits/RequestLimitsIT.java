@@ -1,5 +1,9 @@
 package com.kavra.search.acceptance.limits;
 
+import java.util.List;
+import com.kavra.search.client.RestResponse;
+import static com.kavra.search.acceptance.limits.Bodies.joinCopies;
+import static com.kavra.search.acceptance.limits.Bodies.formatJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -56,6 +60,58 @@ final class RequestLimitsIT {
   }
 
   @Test
+  void repliesOfOtherNodesAreReservedBeforeTheyArrive() throws IOException {
+    node.becomeCoordinator();
+    client
+        .put(
+            "/data",
+            formatJson(
+                "{'settings': {'number_of_shards': 2, 'number_of_replicas': 0}, 'mappings': {'dynamic': false}}"))
+        .requireSuccess();
+    int documentCount = 200;
+    String source = formatJson("{'content': '%s'}", "x".repeat(1_000_000));
+    for (int id = 0; id < documentCount; id++) {
+      String path = "/data/_doc/" + id;
+      await()
+          .pollInSameThread()
+          .pollDelay(Duration.ZERO)
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> client.put(path, source), RestResponse::isSuccess);
+    }
+    LimitChecker checker = new LimitChecker(node, /* isLongRun= */ true);
+
+    for (int count : List.of(10, 25, documentCount)) {
+      checker.checkRequest(LimitRequest.createSearch("search", count + " hits", "'size': " + count));
+      checker.checkRequest(
+          LimitRequest.createRead(
+              "mget", count + " ids", "/data/_mget", "{'ids': [" + joinCopies(count, ",", "'#'") + "]}"));
+    }
+
+    assertThat(checker.getViolations()).isEmpty();
+    assertThat(checker.getCoveredSubjects()).containsExactly("mget", "search");
+    // A peer answers 429 until it has released the earlier reads.
+    await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> assertThat(client.get("/data/_search?size=" + documentCount).status()).isEqualTo(413));
+  }
+
+  /** The coordinator's meter cannot see the work of its peers, so a timeout ends long searches. */
+  @Test
+  @Tag("long")
+  void everySearchTypeIsBoundedOnACoordinator() throws IOException {
+    node.becomeCoordinator();
+    loadDocuments(
+        SearchRequests.INDEX_DEFINITION.replace(
+            "'settings': {", "'settings': {'number_of_shards': 4, 'number_of_replicas': 0, "));
+    String pointInTimeId = fetchId("/data/_search/point_in_time?keep_alive=1h", "pit_id");
+    LimitChecker checker = new LimitChecker(node, /* isLongRun= */ false);
+
+    for (LimitRequest request : SearchRequests.generateRequests(/* isLongRun= */ false)) {
+      checker.checkRequest(request.replaceText("$pit", pointInTimeId).withParameter("timeout=1s"));
+    }
+
+    assertThat(checker.getViolations()).isEmpty();
+  }
+
+  @Test
   void everyAnalysisComponentIsBounded() throws IOException {
     checkAnalysis(/* isLongRun= */ false);
   }
@@ -78,7 +134,7 @@ final class RequestLimitsIT {
   }
 
   private void checkEndpoints(boolean isLongRun) throws IOException {
-    loadDocuments();
+    loadDocuments(SearchRequests.INDEX_DEFINITION);
     EndpointRequests generator = new EndpointRequests(node.listEndpoints(), isLongRun);
     String pointInTimeId = fetchId("/data/_search/point_in_time?keep_alive=1h", "pit_id");
     String scrollId = fetchId("/data/_search?scroll=1h&size=100&sort=number", "_scroll_id");
@@ -108,7 +164,7 @@ final class RequestLimitsIT {
   }
 
   private void checkSearches(boolean isLongRun) throws IOException {
-    loadDocuments();
+    loadDocuments(SearchRequests.INDEX_DEFINITION);
     Set<String> subjects = new RegisteredTypes(client).listSearchSubjects();
     assertThat(subjects).contains("query match", "aggregation terms", "sort Field");
     String pointInTimeId = fetchId("/data/_search/point_in_time?keep_alive=1h", "pit_id");
@@ -132,8 +188,8 @@ final class RequestLimitsIT {
             .transformAndConcat(subject -> AnalysisRequests.generateRequests(subject, isLongRun)));
   }
 
-  private void loadDocuments() {
-    client.put("/data", SearchRequests.INDEX_DEFINITION.replace('\'', '"')).requireSuccess();
+  private void loadDocuments(String indexDefinition) {
+    client.put("/data", indexDefinition.replace('\'', '"')).requireSuccess();
     for (String body : SearchRequests.listBulkBodies()) {
       assertThat(
               client

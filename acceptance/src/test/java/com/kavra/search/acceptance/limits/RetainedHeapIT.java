@@ -52,6 +52,13 @@ final class RetainedHeapIT {
     checkLifecycles(/* warmUpCount= */ 12, /* count= */ 20, /* ruleCount= */ 5000);
   }
 
+  @Test
+  @Tag("long")
+  void heapReturnsInAClusterOfThreeNodes() throws IOException {
+    node.startPeers();
+    checkLifecycles(/* warmUpCount= */ 12, /* count= */ 20, /* ruleCount= */ 5000);
+  }
+
   /** The warm-up fills the map's lists of applied requests, released names and task results. */
   @Test
   @Tag("long")

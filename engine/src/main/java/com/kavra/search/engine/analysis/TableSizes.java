@@ -86,7 +86,7 @@ final class TableSizes {
     return language == null ? 0 : BYTES_PER_WORD * language.stopWords().get().size();
   }
 
-  private static long estimatePatternBytes(String expression) {
+  static long estimatePatternBytes(String expression) {
     return BYTES_PER_INSTRUCTION * RegularExpressions.estimateProgramSize(expression)
         + UNICODE_CLASS_BYTES * UNICODE_CLASS.matcher(expression).results().count();
   }

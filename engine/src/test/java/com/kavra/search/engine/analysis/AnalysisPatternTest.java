@@ -1,5 +1,8 @@
 package com.kavra.search.engine.analysis;
 
+import java.io.Reader;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -145,6 +148,94 @@ final class AnalysisPatternTest {
       RegularExpressions.compile("(a{999}b{999}c{999}){0}(x){20}");
       RegularExpressions.compile("a\\Q\\E{20}".repeat(10));
       RegularExpressions.compile("([%s]){20}a{900}".formatted("\\x{300}".repeat(100)));
+    }
+  }
+
+  @Test
+  void compiledPatternRetainsLittleMoreThanItsEstimate() throws Exception {
+    SmallHeapProcess.runMainWithOptions(EstimatedPatterns.class, 256, List.of("-XX:+UseSerialGC", "-XX:MarkSweepDeadRatio=0", "-XX:-UseTLAB"));
+  }
+
+  /** Compares the live heap of used patterns with {@link TableSizes}. */
+  static final class EstimatedPatterns {
+    private static final int COPY_COUNT = 4;
+
+    /** The objects of any pattern, which do not grow with it. */
+    private static final long FIXED_BYTES = 1024;
+
+    private static final List<String> OPERANDS =
+        List.of(
+            "x",
+            "(x|yz)",
+            "\\w",
+            "\\pL",
+            "\\PL",
+            "[\\p{Ll}\\p{Mn}\\p{Nd}]",
+            "(?i:\\p{Lu})",
+            "(?i:[\\x{100}-\\x{2fff}])",
+            "(?i:[^\\x{100}-\\x{200}])",
+            "[^\\p{Han}\\p{Greek}]");
+    private static final List<String> NESTINGS =
+        List.of(
+            "%s{%d}", "(%s){1,%d}", "(?:%s?){%d,}", "(?:%s|\\pN)*x{%d}", "%s\\Q\\E{0,%d}", "(%s)");
+
+    static void main() {
+      SplittableRandom random = new SplittableRandom(1);
+      List<String> violations = new ArrayList<>();
+      for (int checkedCount = 0; checkedCount < 100; ) {
+        String expression = generateExpression(random);
+        try {
+          createUsedPattern(expression);
+        } catch (KavraException _) {
+          continue;
+        }
+        checkedCount++;
+        long estimatedBytes = TableSizes.estimatePatternBytes(expression) + FIXED_BYTES;
+        long retainedBytes = measureRetainedBytes(expression);
+        if (retainedBytes > 2 * estimatedBytes) {
+          violations.add(
+              "%.60s retains %d bytes, estimated %d"
+                  .formatted(expression, retainedBytes, estimatedBytes));
+        }
+      }
+      assertThat(violations).isEmpty();
+    }
+
+    private static String generateExpression(SplittableRandom random) {
+      String expression = OPERANDS.get(random.nextInt(OPERANDS.size()));
+      for (int depth = random.nextInt(4); depth > 0; depth--) {
+        expression =
+            NESTINGS
+                .get(random.nextInt(NESTINGS.size()))
+                .formatted(expression, List.of(2, 4, 20, 300).get(random.nextInt(4)));
+      }
+      return expression.repeat(List.of(1, 10, 1000 / expression.length()).get(random.nextInt(3)));
+    }
+
+    /** RE2/J keeps the matcher of the last use. */
+    private static AnalysisPattern createUsedPattern(String expression) {
+      AnalysisPattern pattern = new AnalysisPattern(expression);
+      String text = "x".repeat(20) + "\u0101".repeat(20);
+      var _ = ExpansionMeter.getCurrent().startText(Reader.of(text));
+      AnalysisPattern.Matches matches = pattern.findMatches(text);
+      if (matches.findNext()) {
+        matches.getStart(pattern.getGroupCount());
+      }
+      return pattern;
+    }
+
+    private static long measureRetainedBytes(String expression) {
+      long startBytes = measureLiveBytes();
+      List<AnalysisPattern> patterns =
+          Stream.generate(() -> createUsedPattern(expression)).limit(COPY_COUNT).toList();
+      long retainedBytes = measureLiveBytes() - startBytes;
+      Reference.reachabilityFence(patterns);
+      return retainedBytes / COPY_COUNT;
+    }
+
+    private static long measureLiveBytes() {
+      System.gc();
+      return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
   }
 

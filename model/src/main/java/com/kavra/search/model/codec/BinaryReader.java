@@ -1,5 +1,8 @@
 package com.kavra.search.model.codec;
 
+import java.util.Queue;
+import java.nio.ByteBuffer;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -14,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * IndexOutOfBoundsException} before anything is allocated. Not thread-safe.
  */
 public final class BinaryReader {
-  private final byte[] buffer;
-  private final int limit;
+  private byte[] buffer;
+  private int limit;
   private int position;
+
+  /** The bytes that follow {@link #limit}. Null if there never were any. */
+  private @Nullable Queue<ByteBuffer> laterChunks;
+
+  private int laterChunkBytes;
 
   public BinaryReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -28,9 +36,21 @@ public final class BinaryReader {
     this.limit = offset + length;
   }
 
+  /**
+   * Returns a reader of the concatenation of {@code chunks}, which it takes over. It removes each
+   * one that it has read, so that the decoded values can take its memory.
+   */
+  public static BinaryReader createChunked(Queue<ByteBuffer> chunks) {
+    BinaryReader reader = new BinaryReader(new byte[0]);
+    reader.laterChunks = chunks;
+    reader.laterChunkBytes = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
+    return reader;
+  }
+
   /** Returns the next byte as a value from 0 to 255. */
   public int readByte() {
-    return Byte.toUnsignedInt(buffer[skipBytes(1)]);
+    int start = skipBytes(1);
+ return Byte.toUnsignedInt(buffer[start]);
   }
 
   public boolean readBoolean() {
@@ -38,11 +58,13 @@ public final class BinaryReader {
   }
 
   public int readInt() {
-    return (int) BinaryWriter.INT_VIEW.get(buffer, skipBytes(Integer.BYTES));
+    int start = skipBytes(Integer.BYTES);
+ return (int) BinaryWriter.INT_VIEW.get(buffer, start);
   }
 
   public long readLong() {
-    return (long) BinaryWriter.LONG_VIEW.get(buffer, skipBytes(Long.BYTES));
+    int start = skipBytes(Long.BYTES);
+ return (long) BinaryWriter.LONG_VIEW.get(buffer, start);
   }
 
   public float readFloat() {
@@ -74,13 +96,18 @@ public final class BinaryReader {
   }
 
   public byte[] readByteArray() {
-    int start = skipBytes(readVarInt());
+    int length = readVarInt();
+    if (length > limit - position) {
+      return joinChunks(length);
+    }
+    int start = skipBytes(length);
     return Arrays.copyOfRange(buffer, start, position);
   }
 
   public String readString() {
     int length = readVarInt();
-    return new String(buffer, skipBytes(length), length, UTF_8);
+    int start = skipBytes(length);
+ return new String(buffer, start, length, UTF_8);
   }
 
   /** Reads one of {@code constants}, which is the result of the enum's {@code values()}. */
@@ -101,8 +128,11 @@ public final class BinaryReader {
     return values;
   }
 
-  /** Advances by {@code byteCount}, and returns the offset of the first byte skipped. */
+  /** Advances by {@code byteCount}, and returns the offset of the first byte skipped in the array that {@link #getBuffer} returns afterwards. */
   public int skipBytes(int byteCount) {
+    if (byteCount > limit - position) {
+      loadBytes(byteCount);
+    }
     int start = Objects.checkFromIndexSize(position, byteCount, limit);
     position += byteCount;
     return start;
@@ -114,6 +144,43 @@ public final class BinaryReader {
   }
 
   public int getRemainingBytes() {
-    return limit - position;
+    return limit - position + laterChunkBytes;
+  }
+
+  /** Replaces {@link #buffer} with an array that has at least the next {@code byteCount} bytes. */
+  private void loadBytes(int byteCount) {
+    Objects.checkFromIndexSize(0, byteCount, getRemainingBytes());
+    Queue<ByteBuffer> chunks = requireNonNull(laterChunks);
+    ByteBuffer next;
+    if (position == limit && chunks.element().remaining() >= byteCount) {
+      next = chunks.remove();
+      laterChunkBytes -= next.remaining();
+    } else {
+      next = ByteBuffer.wrap(joinChunks(byteCount));
+    }
+    buffer = next.array();
+    position = next.position();
+    limit = next.limit();
+  }
+
+  /** Reads {@code byteCount} bytes, which must be more than {@link #buffer} has left. */
+  private byte[] joinChunks(int byteCount) {
+    Objects.checkFromIndexSize(0, byteCount, getRemainingBytes());
+    Queue<ByteBuffer> chunks = requireNonNull(laterChunks);
+    byte[] bytes = new byte[byteCount];
+    int offset = limit - position;
+    System.arraycopy(buffer, position, bytes, 0, offset);
+    position = limit;
+    laterChunkBytes -= byteCount - offset;
+    while (offset < byteCount) {
+      ByteBuffer chunk = chunks.element();
+      int length = Math.min(chunk.remaining(), byteCount - offset);
+      chunk.get(bytes, offset, length);
+      offset += length;
+      if (!chunk.hasRemaining()) {
+        chunks.remove();
+      }
+    }
+    return bytes;
   }
 }

@@ -337,8 +337,14 @@ public final class ReadScope implements Executor {
             ? Transport.NO_LOCAL_TIMEOUT
             : Duration.ofNanos(deadlineNanos - sendNanos).plusSeconds(1);
     peer.addOutstandingReads(1);
+    ReplyReservation reservation = new ReplyReservation(request, memoryAccount);
     CompletableFuture<R> response =
-        dispatcher.getTransport().send(peer.getNodeId(), type, message, sendTimeout);
+        dispatcher
+            .getTransport()
+            .send(peer.getNodeId(), type, message, sendTimeout, byteCount -> {
+ if (byteCount > MAX_DEFERRED_RELEASE_BYTES) { requirePromptRelease(); }
+ reservation.reserveBytes(byteCount);
+});
     if (isClosed()) {
       // The scope may have sent its release before the message.
       sendRelease(request);
@@ -351,6 +357,8 @@ public final class ReadScope implements Executor {
           }
           execute(
               () -> {
+                // The handler reserves the decoded reply, if it keeps it.
+                reservation.releaseOrThrowRefusal();
                 silencedPeers.recordOutcome(request, failure);
                 handler.accept(value, failure);
               });

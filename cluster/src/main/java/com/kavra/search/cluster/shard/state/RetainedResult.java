@@ -1,13 +1,15 @@
 package com.kavra.search.cluster.shard.state;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
+import java.util.zip.Deflater;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
@@ -27,13 +29,24 @@ record RetainedResult(BatchResult.Status status, byte[] bytes, boolean isCompres
         < Math.max(MIN_COMPRESSED_BYTES, MIN_COMPRESSED_BYTES_PER_WRITE * writeCount)) {
       return new RetainedResult(result.status(), bytes, /* isCompressed= */ false);
     }
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (OutputStream output = new DeflaterOutputStream(compressed)) {
-      output.write(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    return new RetainedResult(result.status(), compressBytes(bytes), /* isCompressed= */ true);
+  }
+
+  /**
+   * Uses native memory, because zlib would pin the G1 regions of arrays. A full collection cannot
+   * move those, and may then find no contiguous room for a large document.
+   */
+  private static byte[] compressBytes(byte[] bytes) {
+    try (Arena arena = Arena.ofConfined();
+        Deflater deflater = new Deflater()) {
+      // Above zlib's compressBound.
+      MemorySegment output = arena.allocate(bytes.length + bytes.length / 1000 + 64L);
+      deflater.setInput(arena.allocateFrom(JAVA_BYTE, bytes).asByteBuffer());
+      deflater.finish();
+      int length = deflater.deflate(output.asByteBuffer());
+      checkState(deflater.finished(), "%s bytes exceed their compression buffer", bytes.length);
+      return output.asSlice(0, length).toArray(JAVA_BYTE);
     }
-    return new RetainedResult(result.status(), compressed.toByteArray(), /* isCompressed= */ true);
   }
 
   BatchResult toBatchResult() {
