@@ -19,9 +19,11 @@ One loss looks like any other crash, and must fail nothing. So the second one de
 | A read | It goes to no third replica once two have run it and then exited or stopped responding. It gets 429. A node counts only if it has answered a probe for that read, so nodes that fail together count once. |
 | A change of a definition | It goes to no third controller once two have lost their connection or timed out with it. It gets 500, `write_outcome_unknown`. |
 | A task, also a live reindex | It waits 30 s from the third loss without progress on, and fails at the fifth. A cutover starts with the count that its attempt found. |
+| A task's search | The task fails with the read's 429, where it repeated the read for 10 minutes. |
+| A snapshot's upload | The controller counts, for each partition, the attempts without progress that lost the uploading node. It waits 30 s from the second on, and fails at the eleventh. The limit was 100, without a delay. |
 | A snapshot, restore or deletion | The map counts the controllers that resume it. It waits 30 s from the third on, and fails at the eleventh. |
 
-Neither status is 503, which the official clients send to another node. The counts need feature version 5.
+Neither status is 503, which the official clients send to another node. The counts in the map need feature version 5.
 
 ## Failed attempts
 
@@ -30,14 +32,13 @@ Neither status is 503, which the official clients send to another node. The coun
 
 ## Cost
 
-Two ordinary faults in succession can fail a long search or a slow change that a third node would have finished. A snapshot's count is never cleared.
+Two ordinary faults in succession can fail a long search, its task, or a slow change that a third node would have finished. A snapshot's count is never cleared. Two restarts of a shard's replicas without progress between them delay a snapshot by 30 s.
 
 ## Limits
 
-- Two of three voters are a majority, so the group is unavailable until one restarts.
-- A read that ends its coordinator, or a node within the 8 ms before the first probe, is not counted. A task repeats a read that got 429 for 10 minutes.
-- An upload that ends its node is repeated up to 100 times without progress.
+- Two of three voters are a majority, so the group is unavailable until one restarts. The coordinator sees the same messages whether the search or a kill has ended the first node. Sparing the second voter would therefore fail, or delay until a restart, the running searches of every node that is killed.
+- A read that ends its coordinator, or a node within the 8 ms before the first probe, is not counted.
 
 ## Test
 
-`CrashSpreadScenarioTest`, whose expected failures show the lost majority, the task and the upload. On four real nodes, six kills of a replica in turn, three after a pause, failed none of 6,295 searches, of which 627 took about 260 ms.
+`CrashSpreadScenarioTest`, whose expected failure shows the lost majority. Its test of uploads crashed the node once for each shard's message of one attempt, and now does so once for each attempt. On four real nodes, six kills of a replica in turn, three after a pause, failed none of 6,295 searches, of which 627 took about 260 ms.

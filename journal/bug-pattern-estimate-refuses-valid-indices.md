@@ -23,4 +23,4 @@ None known.
 
 ## Test
 
-`AnalyzerMemoryTest.shortPatternWithBracesHasASmallEstimate` and `tablesOfSharedSettingsCountOnce`. `AnalysisPatternTest.compiledPatternRetainsLittleMoreThanItsEstimate` measures 100 generated patterns with nested repetitions and up to 333 Unicode classes. None retains over twice its estimate and 2 KB.
+`AnalyzerMemoryTest.shortPatternWithBracesHasASmallEstimate` and `tablesOfSharedSettingsCountOnce`. `AnalysisPatternTest.compiledPatternRetainsLittleMoreThanItsEstimate` measures 100 generated patterns with nested repetitions and over a hundred Unicode classes. None retains over twice its estimate and 2 KB.

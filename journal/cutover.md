@@ -27,7 +27,7 @@ The source's leader chooses each step from the target's last quorum-applied answ
 
 The starting design let such a replica fetch the export from a peer and keep applying other partitions meanwhile. That needs a second, partial state of a replica: writes to the partition cannot be applied without the documents, so they would have to be buffered without bound. And peers cannot keep exports for ever, so a checkpoint copy is needed as a fallback anyway. The fallback is now the only mechanism: applying `Import` without the files makes the replica install a peer's checkpoint. It costs a copy of the whole shard for a replica that was down for more than 5 s of a copy.
 
-This has a deadlock that the code must exclude: if no replica has the files, all wait for each other. Two rules prevent it. The target's leader appends `Import` only if it has the files itself and a majority of the current voters do. And a complete download is deleted only when a durable checkpoint has decided its move, because an `Import` from a deposed leader can arrive late.
+This has a deadlock that the code must exclude: if no replica has the files, all wait for each other. Two rules prevent it. The target's leader appends `Import` only if it has the files itself and a majority of the current voters do. And a complete download is deleted only when a durable checkpoint has decided its move, or the log has [superseded it](bug-move-keeps-superseded-downloads.md), because an `Import` from a deposed leader can arrive late.
 
 ## Bugs that the simulation found
 

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.kavra.search.cluster.search.fanout.SuspectedCrashCauseException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.model.ErrorType;
@@ -11,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * The retries of one step of a job. A registered job outlasts unavailability, and an unregistered
- * one only a short overload. Confined to the job executor.
+ * one only a short overload. A read that may have ended two nodes is not repeated. Confined to the job executor.
  */
 final class RetryPolicy {
   private static final int MAX_UNREGISTERED_RETRY_COUNT = 10;
@@ -63,7 +64,8 @@ final class RetryPolicy {
         .whenCompleteAsync((_, _) -> {}, executor)
         .exceptionallyCompose(
             failure -> {
-              if (!allowsRetry(KavraException.from(failure).getType())) {
+              KavraException error = KavraException.from(failure);
+              if (error instanceof SuspectedCrashCauseException || !allowsRetry(error.getType())) {
                 return failedFuture(failure);
               }
               retryListener.run();

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.move;
 
+import com.kavra.search.cluster.shard.state.ShardMetadata;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.move.StageMessage.Progress;
@@ -95,11 +96,21 @@ final class ImportDownloader {
    */
   void cancelObsoleteStagings() {
     cancelStagings(this::isObsolete);
+    deleteSupersededExports();
+  }
+
+  /** Omits a download that is still running, which calls this method again when it ends. */
+  private void deleteSupersededExports() {
+    if (!replica.isClosed()) {
+      ShardMetadata metadata = replica.getStateMachine().getMetadata();
+      imports.deleteExports(
+          export -> metadata.isExportSuperseded(export) && !stagings.containsKey(export));
+    }
   }
 
   private boolean isObsolete(ExportId export) {
     return replica.isClosed()
-        || replica.getStateMachine().getMetadata().getPartitions().hasSeenEpoch(export.move());
+        || replica.getStateMachine().getMetadata().isExportObsolete(export);
   }
 
   private void startAttempt(NodeId source, StageMessage.Request request, Staging staging) {
@@ -175,5 +186,6 @@ final class ImportDownloader {
     if (!replica.isClosed()) {
       imports.deletePartialExport(export);
     }
+    deleteSupersededExports();
   }
 }

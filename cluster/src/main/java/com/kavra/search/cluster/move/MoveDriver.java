@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.move;
 
+import com.kavra.search.model.FeatureVersion;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -103,6 +104,7 @@ final class MoveDriver {
   private long copiedBytes;
   private long targetSequenceNumber;
   private long fenceStartNanos;
+  private boolean hasTargetAnswered;
   private boolean isImportSent;
   private boolean isImported;
   private boolean isWarmedUp;
@@ -132,7 +134,8 @@ final class MoveDriver {
     closeIdCursor();
     wasCaughtUp = false;
     smallBacklogCount = 0;
-    sendToTarget(new ShardCommand.InspectImport(move));
+    boolean supersedesExports = !hasTargetAnswered && getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V5);
+    sendToTarget(new ShardCommand.InspectImport(move, supersedesExports ? term : 0));
   }
 
   void stop() {
@@ -183,6 +186,7 @@ final class MoveDriver {
   }
 
   private void chooseStep(TargetState state) {
+    hasTargetAnswered = true;
     switch (state.phase()) {
       case ACTIVATED -> finishMove(new ShardCommand.Drop(move));
       case ABORTED -> finishMove(new ShardCommand.Reclaim(move));

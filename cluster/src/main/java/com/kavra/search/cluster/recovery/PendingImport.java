@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.recovery;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -14,11 +15,12 @@ import java.util.Set;
 
 /** An {@code Import} or {@code Restore} entry that a replica has stored but not applied. */
 record PendingImport(LogPosition position, boolean hasFiles) {
-  /** Omits the entries of a move that is already decided. Called on the writer thread. */
+  /** Omits the entries of a move that is already decided, and those of superseded exports. Called on the writer thread. */
   static List<PendingImport> listImports(ShardReplica replica) {
     ShardStateMachine machine = replica.getStateMachine();
     List<PendingImport> imports = new ArrayList<>();
     Set<MoveId> decidedMoves = new HashSet<>();
+    List<ShardCommand.InspectImport> inspections = new ArrayList<>();
     replica
         .getGroup()
         .readUnappliedCommands(
@@ -29,9 +31,14 @@ record PendingImport(LogPosition position, boolean hasFiles) {
               if (entry.command() instanceof ShardCommand.Abort abort) {
                 decidedMoves.add(abort.move());
               }
+              if (entry.command() instanceof ShardCommand.InspectImport inspection
+                  && entry.version().isAtLeast(FeatureVersion.V5)) {
+                inspections.add(inspection);
+              }
               ExportId export = ShardStateMachine.findExport(command).orElse(null);
               if (export != null
-                  && !machine.getMetadata().getPartitions().hasSeenEpoch(export.move())
+                  && !machine.getMetadata().isExportObsolete(export)
+                  && inspections.stream().noneMatch(earlier -> earlier.supersedesExport(export))
                   && decidedMoves.add(export.move())) {
                 imports.add(new PendingImport(position, machine.getImports().isPrepared(export)));
               }

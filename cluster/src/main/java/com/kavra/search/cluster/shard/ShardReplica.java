@@ -259,7 +259,7 @@ public final class ShardReplica implements ReadableReplica {
     if (status.isLeader()
         && stagedVoterCount * 2 > status.voters().size()
         && !stateMachine.getImports().isPrepared(request.export())
-        && !stateMachine.getMetadata().getPartitions().hasSeenEpoch(request.move())) {
+        && !stateMachine.getMetadata().isExportObsolete(request.export())) {
       // This leader cannot download the files. The index varies the choice between attempts.
       List<NodeId> staged = request.stagedReplicas();
       var _ =

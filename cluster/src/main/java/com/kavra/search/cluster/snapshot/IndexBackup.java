@@ -1,5 +1,9 @@
 package com.kavra.search.cluster.snapshot;
 
+import java.util.HashSet;
+import com.kavra.search.model.NodeId;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.kavra.search.cluster.search.serving.Futures;
@@ -46,6 +50,20 @@ final class IndexBackup {
   /** For each upload of the current attempt, the size of the files that it has yet to store. */
   private final Map<String, Long> missingBytesByCaptureId = new HashMap<>();
 
+  private final UploadLossCounter lossCounter = new UploadLossCounter();
+
+  /** The partitions that each node has yet to store in the current attempt. */
+  private final ListMultimap<NodeId, PartitionId> pendingPartitionsByNode =
+      ArrayListMultimap.create();
+
+  /** The nodes that became unavailable during an upload of the current attempt. */
+  private final Set<NodeId> lostNodes = new HashSet<>();
+
+  private long nextAttemptNanos;
+
+  /** The sum of the delays after lost uploads, which are no outage. */
+  private long totalDelayNanos;
+
   private int failureCount;
   private String lastFailureMessage = "";
 
@@ -55,11 +73,15 @@ final class IndexBackup {
     this.index = index;
     this.tombstoneRetention = tombstoneRetention;
     context = run.context();
+    nextAttemptNanos = getNanos();
   }
 
   CompletableFuture<StoredIndex> storeIndex() {
     return run.pollUntilPresent(
-        () -> runAttempt().thenApply(Optional::of).exceptionally(this::handleFailure));
+        () ->
+            getNanos() - nextAttemptNanos < 0
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : runAttempt().thenApply(Optional::of).exceptionally(this::handleFailure));
   }
 
   private CompletableFuture<StoredIndex> runAttempt() {
@@ -163,6 +185,7 @@ final class IndexBackup {
     UploadRequest request = new UploadRequest(capture.id());
     int attemptNumber = failureCount;
     missingBytesByCaptureId.put(capture.id(), capture.sizeBytes());
+    pendingPartitionsByNode.putAll(capture.nodeId(), partitions);
     return run.pollUntilPresent(
         () -> {
           // An upload of a failed attempt loses its pin, which is no fault of its node.
@@ -171,6 +194,18 @@ final class IndexBackup {
               .recordOutcome(
                   capture.nodeId(),
                   context.sendRequest(capture.nodeId(), SnapshotMessages.UPLOAD, request))
+              .whenComplete(
+                  (result, failure) -> {
+                    if (attemptNumber != failureCount) {
+                      return;
+                    }
+                    if (failure == null && result.files() != null) {
+                      pendingPartitionsByNode.get(capture.nodeId()).removeAll(partitions);
+                    } else if (failure != null
+                        && KavraException.from(failure).getType() == ErrorType.UNAVAILABLE) {
+                      lostNodes.add(capture.nodeId());
+                    }
+                  })
               .thenApply(
                   result -> {
                     missingBytesByCaptureId.replace(
@@ -191,14 +226,35 @@ final class IndexBackup {
     missingBytesByCaptureId.clear();
     failureCount++;
     JobRun.requireIndex(context.getMap(), index.id(), index.name());
-    if (!retryBudget.recordFailure(getNanos(), missingBytes, wasInterrupted)) {
+    if (retryBudget.isProgress(missingBytes)) {
+      lossCounter.resetCounts();
+    }
+    if (!retryBudget.recordFailure(getNanos() - totalDelayNanos, missingBytes, wasInterrupted)) {
       throw ErrorType.SNAPSHOT_FAILED.createException("index [%s]: %s", index.name(), message);
     }
+    recordLostUploads();
     if (!message.equals(lastFailureMessage)) {
       lastFailureMessage = message;
       LOGGER.warn("An attempt to store index [{}] failed: {}", index.name(), message);
     }
     return Optional.empty();
+  }
+
+  /** Delays the next attempt, or fails the snapshot, if an upload keeps losing its node. */
+  private void recordLostUploads() {
+    int lossCount =
+        lossCounter.recordLoss(
+            lostNodes.stream().flatMap(node -> pendingPartitionsByNode.get(node).stream()).toList());
+    lostNodes.clear();
+    pendingPartitionsByNode.clear();
+    if (lossCount >= UploadLossCounter.MAX_LOSS_COUNT) {
+      throw ErrorType.SNAPSHOT_FAILED.createException(
+          "index [%s]: an upload lost its node %d times without progress, and may be the cause",
+          index.name(), lossCount);
+    }
+    long delayNanos = UploadLossCounter.getRetryDelay(lossCount).toNanos();
+    nextAttemptNanos = getNanos() + delayNanos;
+    totalDelayNanos += delayNanos;
   }
 
   private long getNanos() {

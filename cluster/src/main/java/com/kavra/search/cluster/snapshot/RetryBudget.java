@@ -25,6 +25,11 @@ final class RetryBudget {
   private int interruptionCount;
   private long minMissingBytes = Long.MAX_VALUE;
 
+  /** Client writes change the sizes a little, which is no progress. */
+  boolean isProgress(long missingBytes) {
+    return missingBytes < minMissingBytes - minMissingBytes / 100;
+  }
+
   /**
    * Records a failed attempt, and returns whether to make another.
    *
@@ -33,8 +38,7 @@ final class RetryBudget {
    * @param wasInterrupted whether every shard was captured, and a node then became unavailable
    */
   boolean recordFailure(long nowNanos, long missingBytes, boolean wasInterrupted) {
-    // Client writes change the sizes a little, which is no progress.
-    if (missingBytes < minMissingBytes - minMissingBytes / 100) {
+    if (isProgress(missingBytes)) {
       minMissingBytes = missingBytes;
       interruptionCount = 0;
       failureCount = 0;

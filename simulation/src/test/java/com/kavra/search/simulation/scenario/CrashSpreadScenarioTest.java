@@ -173,9 +173,6 @@ final class CrashSpreadScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a task repeats every search that gets 429, for 10 minutes",
-      withExceptions = AssertionError.class)
   void searchOfATaskEndsAtMostTwoReplicas() {
     SimulatedCluster cluster = startClusterWithSevenCopies();
     NodeClient client = connectOutsideShard(cluster);
@@ -199,15 +196,12 @@ final class CrashSpreadScenarioTest {
 
     Set<SimulatedNode> affectedNodes =
         interceptSearches(cluster, Integer.MAX_VALUE, SimulatedNode::crash);
-    cluster.getSimulator().runFor(Duration.ofSeconds(30));
+    cluster.getSimulator().runFor(Duration.ofMinutes(11));
 
     assertThat(affectedNodes).as("replicas that the task ended").hasSizeBetween(1, 2);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an interrupted upload is repeated up to 100 times without progress",
-      withExceptions = AssertionError.class)
   void uploadEndsItsNodeNoMoreOftenThanASnapshotEndsControllers() {
     SnapshotScenario scenario = new SnapshotScenario(1);
     scenario.createWideIndex(/* replicaCount= */ 0);
@@ -232,9 +226,12 @@ final class CrashSpreadScenarioTest {
       }
       uploader.crash();
       uploader.ensureRunning();
+      // One attempt sends a message for each shard, and one crash ends all of their uploads.
+      scenario.simulator.runFor(Duration.ofSeconds(1));
     }
 
     assertThat(crashCount).as("crashes of the uploading node").isBetween(1, 11);
+    assertThat(scenario.awaitFailure(job)).contains("an upload lost its node 11 times");
   }
 
   /** Seven voters keep their majority after three losses. */

@@ -1,20 +1,20 @@
 package com.kavra.search.simulation.scenario;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The downloads that the target of a move holds while the source changes its leader. */
 final class MoveDownloadScenarioTest {
   private static final int LEADER_CHANGE_COUNT = 3;
 
   @Test
-  @ExpectedToFail(
-      value = "the target keeps each leader's export until the move ends",
-      withExceptions = AssertionError.class)
-  void targetDiscardsTheDownloadsOfEarlierLeaders() {
+  void targetDiscardsTheDownloadsOfEarlierLeaders() throws IOException {
     Scenario scenario = new Scenario(1);
     var imports = scenario.holdMessages("Import");
     scenario.startMove(scenario.target);
@@ -32,5 +32,14 @@ final class MoveDownloadScenarioTest {
     assertThat(replica.getStateMachine().getImports().countPreparedImports())
         .as("loaded downloads, of the current leader and at most one other")
         .isBetween(1, 2);
+    Path importsDirectory = replica.getDirectory().getExportsDirectory().resolveSibling("imports");
+    try (Stream<Path> downloads = Files.list(importsDirectory)) {
+      assertThat(downloads).as("downloads on the disk").hasSize(1);
+    }
+
+    imports.release();
+    scenario.assertInvariantsAndNoClientError();
+    assertThat(replica.getStateMachine().getMetadata().getPartitions().getOwnedPartitions())
+        .contains(Scenario.PARTITION);
   }
 }

@@ -23,11 +23,8 @@ final class SilencedPeers {
   private final List<NodeId> exitedNodes = new ArrayList<>(0);
   private boolean hasStalled;
 
-  /** Clients repeat a 503 on another node, which would pass the read on. */
   static KavraException createRefusal() {
-    return ErrorType.BUSY.createException(
-        "%d nodes stopped responding while they ran the request, which may be the cause; it was not sent to another one",
-        MAX_SILENCED_COUNT);
+    return new SuspectedCrashCauseException(MAX_SILENCED_COUNT);
   }
 
   void recordStall() {

@@ -201,11 +201,30 @@ public sealed interface ShardCommand {
     MoveId move();
   }
 
-  /** Changes nothing. Tells a new leader of the source how far the target has got. */
-  record InspectImport(MoveId move) implements TargetCommand {}
+  /**
+   * Tells a new leader of the source how far the target has got.
+   *
+   * @param sourceTerm since feature version 5, and 0 before. Unless the move is imported already,
+   *     the exports of earlier terms are superseded: their {@link Import} has no effect, so the
+   *     replicas can delete them.
+   */
+  record InspectImport(
+      MoveId move,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long sourceTerm)
+      implements TargetCommand {
+    public InspectImport(MoveId move) {
+      this(move, 0);
+    }
+
+    /** Returns whether this record, applied before any import, supersedes {@code export}. */
+    public boolean supersedesExport(ExportId export) {
+      return export.move().equals(move) && export.term() < sourceTerm;
+    }
+  }
 
   /**
-   * Attaches an export as a hidden partition. Only the first import of a move takes effect.
+   * Attaches an export as a hidden partition. Only the first import of a move whose export is not superseded takes effect.
    *
    * @param stagedReplicas the replicas that hold the export's files durably
    * @param schema the source's schema when it made the export

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * The exports that this replica has downloaded, loaded into the engine so that applying {@code
  * Import} needs no file I/O.
  *
- * <p>A complete download stays on disk until a durable checkpoint has decided its move. Until then
+ * <p>A complete download stays on disk until a durable checkpoint has decided its move, or the log has superseded it. Until then
  * the log may yet name it, or be replayed, and at least a majority of the replicas must be able to
  * apply that record. Confined to the writer thread once it is opened.
  */
@@ -166,14 +166,13 @@ public final class ImportStore {
 
   /** Deletes the downloads whose move is decided in {@code durableTable}, that of a checkpoint. */
   void deleteDecidedExports(PartitionTable durableTable) {
-    for (ExportId export : List.copyOf(completeExports)) {
-      if (durableTable.hasSeenEpoch(export.move())) {
-        deleteCompleteExport(export);
-      }
-    }
-    List.copyOf(partialExports).stream()
-        .filter(export -> durableTable.hasSeenEpoch(export.move()))
-        .forEach(this::deletePartialExport);
+    deleteExports(export -> durableTable.hasSeenEpoch(export.move()));
+  }
+
+  /** Deletes the downloads that {@code filter} accepts, which no log entry may attach any more. */
+  public void deleteExports(Predicate<ExportId> filter) {
+    List.copyOf(completeExports).stream().filter(filter).forEach(this::deleteCompleteExport);
+    List.copyOf(partialExports).stream().filter(filter).forEach(this::deletePartialExport);
   }
 
   /**

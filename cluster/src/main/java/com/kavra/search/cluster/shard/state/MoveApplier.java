@@ -69,7 +69,11 @@ final class MoveApplier {
       ShardCommand.TargetCommand command, FeatureVersion version) {
     MoveId move = command.move();
     switch (command) {
-      case ShardCommand.InspectImport _ -> {}
+      case ShardCommand.InspectImport inspection -> {
+        if (version.isAtLeast(FeatureVersion.V5)) {
+          metadata.supersedeEarlierExports(inspection);
+        }
+      }
       case ShardCommand.Import request -> importPartition(request);
       case ShardCommand.ApplyChanges request -> {
         if (canApplyChanges(move, request.changes())) {
@@ -148,7 +152,7 @@ final class MoveApplier {
     PartitionState state = getState(move);
     boolean holdsNoData =
         state.phase() == PartitionPhase.ABSENT || state.phase() == PartitionPhase.MOVED;
-    if (!holdsNoData || move.epoch() <= state.epoch()) {
+    if (!holdsNoData || metadata.isExportObsolete(request.export())) {
       return;
     }
     attachExport(request.export(), request.schema());

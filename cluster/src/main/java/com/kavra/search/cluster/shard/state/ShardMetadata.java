@@ -1,5 +1,9 @@
 package com.kavra.search.cluster.shard.state;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import com.kavra.search.cluster.shard.ownership.ExportId;
+import com.kavra.search.cluster.shard.protocol.ShardCommand.InspectImport;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -55,6 +59,10 @@ public final class ShardMetadata {
   private final ListMultimap<PartitionId, byte[]> changeParts =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final List<MoveId> movesWithoutFiles = new ArrayList<>();
+
+  /** For each move that awaits its import, the inspection with the highest source term. */
+  private final Map<MoveId, InspectImport> latestInspections = new LinkedHashMap<>();
+
   private boolean isIndexDeleted;
   private volatile ComparisonState comparisonState = ComparisonState.INITIAL;
   private long recoveryNumber;
@@ -74,7 +82,10 @@ public final class ShardMetadata {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<EmptiedShard> emptiedShards,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-          List<JobReceipts> jobs) {}
+          List<JobReceipts> jobs,
+      // Absent before feature version 5.
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<InspectImport> latestInspections) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   private record StoredChangePart(PartitionId partition, byte[] bytes) {}
@@ -157,6 +168,26 @@ public final class ShardMetadata {
     return move.epoch() <= state.epoch() ? MovePhase.ABORTED : null;
   }
 
+  /** Returns whether the move of {@code export} awaits an import, which cannot be of that export. */
+  public boolean isExportSuperseded(ExportId export) {
+    InspectImport inspection = latestInspections.get(export.move());
+    return inspection != null && inspection.supersedesExport(export);
+  }
+
+  /** Returns whether no later log entry can attach {@code export}. */
+  public boolean isExportObsolete(ExportId export) {
+    return partitions.hasSeenEpoch(export.move()) || isExportSuperseded(export);
+  }
+
+  void supersedeEarlierExports(InspectImport inspection) {
+    if (inspection.sourceTerm() > 0 && !partitions.hasSeenEpoch(inspection.move())) {
+      latestInspections.merge(
+          inspection.move(),
+          inspection,
+          BinaryOperator.maxBy(Comparator.comparingLong(InspectImport::sourceTerm)));
+    }
+  }
+
   SessionTable getSessions() {
     return sessions;
   }
@@ -222,6 +253,7 @@ public final class ShardMetadata {
 
   void putPartitionStates(Map<PartitionId, PartitionState> states) {
     partitions = partitions.withStates(states);
+    latestInspections.keySet().removeIf(partitions::hasSeenEpoch);
     changeParts
         .keySet()
         .removeIf(partition -> partitions.getState(partition).phase() != PartitionPhase.IMPORTING);
@@ -291,7 +323,7 @@ public final class ShardMetadata {
             movesWithoutFiles,
             comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState,
             emptiedShards,
-            jobs.exportJobs(_ -> true)));
+            jobs.exportJobs(_ -> true), List.copyOf(latestInspections.values())));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
@@ -310,6 +342,7 @@ public final class ShardMetadata {
     SortedMap<PartitionId, PartitionState> states = new TreeMap<>();
     fields.partitions().forEach(partition -> states.put(partition.id(), partition.state()));
     metadata.partitions = new PartitionTable(states);
+    fields.latestInspections().forEach(metadata::supersedeEarlierExports);
     reader.readList(OutgoingMove::readFrom).forEach(metadata::addOutgoingMove);
     return metadata;
   }

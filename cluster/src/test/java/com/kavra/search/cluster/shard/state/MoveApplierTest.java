@@ -77,6 +77,31 @@ final class MoveApplierTest {
   }
 
   @Test
+  void importOfASupersededExportHasNoEffectAfterARestart() {
+    source.applyCommand(new ShardCommand.BeginMove(MOVE, target.getLocation()));
+    ShardCommand.Import request = source.stageExport(MOVE, target);
+    long term = request.export().term();
+    target.applyCommand(new ShardCommand.InspectImport(MOVE, term + 1));
+    target.applyCommand(new ShardCommand.InspectImport(MOVE, term));
+    target.writeCheckpoint();
+    target.restart();
+
+    target.applyCommand(request);
+
+    assertThat(target.getState(PARTITION)).isEqualTo(PartitionState.UNKNOWN);
+  }
+
+  @Test
+  void laterLeaderDoesNotSupersedeAnImportedExport() {
+    ShardCommand.Import request = importPartition(MOVE, source, target);
+
+    target.applyCommand(new ShardCommand.InspectImport(MOVE, request.export().term() + 1));
+
+    assertThat(target.getStateMachine().getMetadata().isExportSuperseded(request.export()))
+        .isFalse();
+  }
+
+  @Test
   void eachTextChangeIsCountedOnceAfterTheLastPartitionHasMoved() {
     importPartition(MOVE, source, target);
     source.applyWrite(PARTITION, "c", createIndexAction(1));
