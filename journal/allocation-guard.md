@@ -13,6 +13,8 @@ collection at once.
 | Charge a search for the bytes that its thread allocates | Not tried: that includes garbage, so it would refuse long searches that retain little. |
 | Only catch `OutOfMemoryError` in the search | Not tried: without `ExitOnOutOfMemoryError`, futures and executors would also catch it in a state machine. |
 | Check the length of each array, by rewriting bytecode | Not tried: it would cost every search, and miss the arrays of the JDK's collections. |
+| Keep 8 MB in reserve, and free them when a request's small allocation fails | Tried and left out. A loop without polls got 429 in 10 of 10 runs alone, but in 5 of 10 beside one or eight threads that allocate every 10 ms, as heartbeats do. Their allocation fails first, and cannot be repeated. |
+| Stop the thread with JVMTI's `StopThread` | Not tried: the exception could arrive in a `finally` block, or in shared code that holds no lock. |
 | Decide in JVMTI's `ResourceExhausted` event whether the error may be thrown | Kept, for large arrays. |
 | Combine the thread's allocation with the growth of the old generation | Kept. |
 
