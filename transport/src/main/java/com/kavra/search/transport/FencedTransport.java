@@ -1,6 +1,5 @@
 package com.kavra.search.transport;
 
-import java.util.function.IntConsumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -102,7 +102,11 @@ public final class FencedTransport implements Transport {
 
   @Override
   public <Q, R> CompletableFuture<R> send(
-      NodeId node, MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
+      NodeId node,
+      MessageType<Q, R> type,
+      Q request,
+      Duration timeout,
+      IntConsumer responseReserver) {
     return isExpelled(node)
         ? failedFuture(
             new TransportException(

@@ -1,21 +1,22 @@
 package com.kavra.search.transport;
 
-import com.kavra.search.model.codec.BinaryWriter;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.nio.ByteBuffer;
 import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.transport.Frames.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a connection's bytes into the handshake and the frames that follow it. A large frame is held in chunks, since G1 can fail to allocate one large array in a heap that has the room.
+ * Splits a connection's bytes into the handshake and the frames that follow it. A large frame is
+ * held in chunks, since G1 can fail to allocate one large array in a heap that has the room.
  *
  * <p>Confined to the channel's event loop.
  */
@@ -122,7 +123,8 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
       }
       return;
     }
-    BinaryReader reader = new BinaryReader(complete.array());
+    BinaryReader reader =
+        new BinaryReader(complete.array(), complete.arrayOffset(), complete.remaining());
     if (!hasHandshake) {
       onHandshake(context, Handshake.decode(reader));
       hasHandshake = true;

@@ -75,14 +75,18 @@ final class Frames {
 
   static <Q> BinaryWriter encodeRequest(long requestId, String typeName, Codec<Q> codec, Q value) {
     BinaryWriter writer =
-        BinaryWriter.createChunked(INITIAL_FRAME_BYTES).writeVarLong(requestId).writeInt(getTypeId(typeName));
+        BinaryWriter.createChunked(INITIAL_FRAME_BYTES)
+            .writeVarLong(requestId)
+            .writeInt(getTypeId(typeName));
     codec.write(writer, value);
     return writer;
   }
 
   static <R> BinaryWriter encodeResponse(long requestId, Codec<R> codec, R value) {
     BinaryWriter writer =
-        BinaryWriter.createChunked(INITIAL_FRAME_BYTES).writeVarLong(requestId).writeByte(RESPONSE_VALUE);
+        BinaryWriter.createChunked(INITIAL_FRAME_BYTES)
+            .writeVarLong(requestId)
+            .writeByte(RESPONSE_VALUE);
     codec.write(writer, value);
     return writer;
   }

@@ -1,6 +1,5 @@
 package com.kavra.search.transport;
 
-import java.util.function.IntConsumer;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Frames.Handshake;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Transport} over TCP, with one lazily opened connection for each peer and lane. */
@@ -111,7 +111,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
   @Override
   public <Q, R> CompletableFuture<R> send(
-      NodeId node, MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
+      NodeId node,
+      MessageType<Q, R> type,
+      Q request,
+      Duration timeout,
+      IntConsumer responseReserver) {
     if (isClosed) {
       return failAsUnreachable(type, "the transport is closed");
     }

@@ -1,6 +1,5 @@
 package com.kavra.search.transport;
 
-import java.util.function.IntConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.KavraException;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +96,8 @@ final class OutboundConnection {
     this.sendQueue = new SendQueue<>(eventLoop, this::acceptMessages);
   }
 
-  <Q, R> CompletableFuture<R> send(MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
+  <Q, R> CompletableFuture<R> send(
+      MessageType<Q, R> type, Q request, Duration timeout, IntConsumer responseReserver) {
     long requestId = lastRequestId.incrementAndGet();
     BinaryWriter frame;
     try {

@@ -95,8 +95,8 @@ final class SendQueue<T extends SendQueue.Item> {
 
   private static ByteBuf appendFrame(ByteBuf output, BinaryWriter frame) {
     output.writeIntLE(frame.getSize());
- frame.visitChunks(output::writeBytes);
- return output;
+    frame.visitChunks(output::writeBytes);
+    return output;
   }
 
   private static long getCharge(Item item) {

@@ -1,10 +1,10 @@
 package com.kavra.search.transport;
 
-import java.util.function.IntConsumer;
 import com.kavra.search.model.NodeId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /**
  * Sends typed messages to other nodes and dispatches the messages that they send. Thread-safe.

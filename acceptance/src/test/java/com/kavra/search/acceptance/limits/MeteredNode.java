@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.limits;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -20,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -67,7 +67,9 @@ final class MeteredNode implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 Main.class.getName(),
                 directory.toString(),
-                Integer.toString(port), name, seedAddress)
+                Integer.toString(port),
+                name,
+                seedAddress)
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile())
             .start();
@@ -80,7 +82,9 @@ final class MeteredNode implements AutoCloseable {
         .until(() -> meterClient.get("/reading").isSuccess());
   }
 
-  /** Starts two more nodes in this node's cluster. Their heaps allow larger replies than its own. */
+  /**
+   * Starts two more nodes in this node's cluster. Their heaps allow larger replies than its own.
+   */
   void startPeers() throws IOException {
     for (String name : List.of("node-1", "node-2")) {
       peers.add(

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.cluster.search.fanout.SuspectedCrashCauseException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.kavra.search.cluster.search.fanout.SuspectedCrashCauseException;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 
 /**
  * The retries of one step of a job. A registered job outlasts unavailability, and an unregistered
- * one only a short overload. A read that may have ended two nodes is not repeated. Confined to the job executor.
+ * one only a short overload. A read that may have ended two nodes is not repeated. Confined to the
+ * job executor.
  */
 final class RetryPolicy {
   private static final int MAX_UNREGISTERED_RETRY_COUNT = 10;

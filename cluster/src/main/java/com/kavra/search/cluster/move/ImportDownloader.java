@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.move;
 
-import com.kavra.search.cluster.shard.state.ShardMetadata;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.move.StageMessage.Progress;
@@ -8,6 +7,7 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.state.ImportStore;
 import com.kavra.search.cluster.shard.state.ImportStore.DamagedExportException;
+import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -109,8 +109,7 @@ final class ImportDownloader {
   }
 
   private boolean isObsolete(ExportId export) {
-    return replica.isClosed()
-        || replica.getStateMachine().getMetadata().isExportObsolete(export);
+    return replica.isClosed() || replica.getStateMachine().getMetadata().isExportObsolete(export);
   }
 
   private void startAttempt(NodeId source, StageMessage.Request request, Staging staging) {

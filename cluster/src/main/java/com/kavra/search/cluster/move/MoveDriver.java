@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.move;
 
-import com.kavra.search.model.FeatureVersion;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -134,7 +134,8 @@ final class MoveDriver {
     closeIdCursor();
     wasCaughtUp = false;
     smallBacklogCount = 0;
-    boolean supersedesExports = !hasTargetAnswered && getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V5);
+    boolean supersedesExports =
+        !hasTargetAnswered && getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V5);
     sendToTarget(new ShardCommand.InspectImport(move, supersedesExports ? term : 0));
   }
 

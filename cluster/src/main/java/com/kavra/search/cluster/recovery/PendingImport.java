@@ -1,12 +1,12 @@
 package com.kavra.search.cluster.recovery;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.LogPosition;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,7 +15,10 @@ import java.util.Set;
 
 /** An {@code Import} or {@code Restore} entry that a replica has stored but not applied. */
 record PendingImport(LogPosition position, boolean hasFiles) {
-  /** Omits the entries of a move that is already decided, and those of superseded exports. Called on the writer thread. */
+  /**
+   * Omits the entries of a move that is already decided, and those of superseded exports. Called on
+   * the writer thread.
+   */
   static List<PendingImport> listImports(ShardReplica replica) {
     ShardStateMachine machine = replica.getStateMachine();
     List<PendingImport> imports = new ArrayList<>();

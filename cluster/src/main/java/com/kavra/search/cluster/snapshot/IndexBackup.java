@@ -1,11 +1,9 @@
 package com.kavra.search.cluster.snapshot;
 
-import java.util.HashSet;
-import com.kavra.search.model.NodeId;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.Capture;
 import com.kavra.search.cluster.snapshot.SnapshotMessages.UploadRequest;
@@ -13,6 +11,7 @@ import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredIndex;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent.StoredShard;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -22,6 +21,7 @@ import com.kavra.search.model.mapping.LongWidening;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -244,7 +244,9 @@ final class IndexBackup {
   private void recordLostUploads() {
     int lossCount =
         lossCounter.recordLoss(
-            lostNodes.stream().flatMap(node -> pendingPartitionsByNode.get(node).stream()).toList());
+            lostNodes.stream()
+                .flatMap(node -> pendingPartitionsByNode.get(node).stream())
+                .toList());
     lostNodes.clear();
     pendingPartitionsByNode.clear();
     if (lossCount >= UploadLossCounter.MAX_LOSS_COUNT) {

@@ -1,8 +1,5 @@
 package com.kavra.search.engine.analysis;
 
-import java.io.Reader;
-import java.lang.ref.Reference;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +13,8 @@ import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.testing.SmallHeapProcess;
+import java.io.Reader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -153,7 +152,10 @@ final class AnalysisPatternTest {
 
   @Test
   void compiledPatternRetainsLittleMoreThanItsEstimate() throws Exception {
-    SmallHeapProcess.runMainWithOptions(EstimatedPatterns.class, 256, List.of("-XX:+UseSerialGC", "-XX:MarkSweepDeadRatio=0", "-XX:-UseTLAB"));
+    SmallHeapProcess.runMainWithOptions(
+        EstimatedPatterns.class,
+        256,
+        List.of("-XX:+UseSerialGC", "-XX:MarkSweepDeadRatio=0", "-XX:-UseTLAB"));
   }
 
   /** Compares the live heap of used patterns with {@link TableSizes}. */
@@ -229,8 +231,7 @@ final class AnalysisPatternTest {
       List<AnalysisPattern> patterns =
           Stream.generate(() -> createUsedPattern(expression)).limit(COPY_COUNT).toList();
       long retainedBytes = measureLiveBytes() - startBytes;
-      Reference.reachabilityFence(patterns);
-      return retainedBytes / COPY_COUNT;
+      return retainedBytes / patterns.size();
     }
 
     private static long measureLiveBytes() {

@@ -1,14 +1,14 @@
 package com.kavra.search.model.codec;
 
-import java.util.Queue;
-import java.nio.ByteBuffer;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,7 @@ public final class BinaryReader {
   /** Returns the next byte as a value from 0 to 255. */
   public int readByte() {
     int start = skipBytes(1);
- return Byte.toUnsignedInt(buffer[start]);
+    return Byte.toUnsignedInt(buffer[start]);
   }
 
   public boolean readBoolean() {
@@ -59,12 +59,12 @@ public final class BinaryReader {
 
   public int readInt() {
     int start = skipBytes(Integer.BYTES);
- return (int) BinaryWriter.INT_VIEW.get(buffer, start);
+    return (int) BinaryWriter.INT_VIEW.get(buffer, start);
   }
 
   public long readLong() {
     int start = skipBytes(Long.BYTES);
- return (long) BinaryWriter.LONG_VIEW.get(buffer, start);
+    return (long) BinaryWriter.LONG_VIEW.get(buffer, start);
   }
 
   public float readFloat() {
@@ -107,7 +107,7 @@ public final class BinaryReader {
   public String readString() {
     int length = readVarInt();
     int start = skipBytes(length);
- return new String(buffer, start, length, UTF_8);
+    return new String(buffer, start, length, UTF_8);
   }
 
   /** Reads one of {@code constants}, which is the result of the enum's {@code values()}. */
@@ -128,7 +128,10 @@ public final class BinaryReader {
     return values;
   }
 
-  /** Advances by {@code byteCount}, and returns the offset of the first byte skipped in the array that {@link #getBuffer} returns afterwards. */
+  /**
+   * Advances by {@code byteCount}, and returns the offset of the first byte skipped in the array
+   * that {@link #getBuffer} returns afterwards.
+   */
   public int skipBytes(int byteCount) {
     if (byteCount > limit - position) {
       loadBytes(byteCount);
@@ -159,8 +162,8 @@ public final class BinaryReader {
       next = ByteBuffer.wrap(joinChunks(byteCount));
     }
     buffer = next.array();
-    position = next.position();
-    limit = next.limit();
+    position = next.arrayOffset() + next.position();
+    limit = next.arrayOffset() + next.limit();
   }
 
   /** Reads {@code byteCount} bytes, which must be more than {@link #buffer} has left. */

@@ -1,19 +1,19 @@
 package com.kavra.search.model.codec;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,8 +202,8 @@ public final class BinaryWriter {
   }
 
   /**
-   * Grows the array, so that {@code byteCount} more bytes fit without another copy. A chunked writer
-   * makes room for at most one chunk.
+   * Grows the array, so that {@code byteCount} more bytes fit without another copy. A chunked
+   * writer makes room for at most one chunk.
    */
   public void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {

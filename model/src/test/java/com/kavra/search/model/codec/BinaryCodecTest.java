@@ -1,20 +1,20 @@
 package com.kavra.search.model.codec;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,12 +1,12 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The downloads that the target of a move holds while the source changes its leader. */

@@ -341,10 +341,17 @@ public final class ReadScope implements Executor {
     CompletableFuture<R> response =
         dispatcher
             .getTransport()
-            .send(peer.getNodeId(), type, message, sendTimeout, byteCount -> {
- if (byteCount > MAX_DEFERRED_RELEASE_BYTES) { requirePromptRelease(); }
- reservation.reserveBytes(byteCount);
-});
+            .send(
+                peer.getNodeId(),
+                type,
+                message,
+                sendTimeout,
+                byteCount -> {
+                  if (byteCount > MAX_DEFERRED_RELEASE_BYTES) {
+                    requirePromptRelease();
+                  }
+                  reservation.reserveBytes(byteCount);
+                });
     if (isClosed()) {
       // The scope may have sent its release before the message.
       sendRelease(request);

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.transport.TransportException;

@@ -224,7 +224,8 @@ public sealed interface ShardCommand {
   }
 
   /**
-   * Attaches an export as a hidden partition. Only the first import of a move whose export is not superseded takes effect.
+   * Attaches an export as a hidden partition. Only the first import of a move whose export is not
+   * superseded takes effect.
    *
    * @param stagedReplicas the replicas that hold the export's files durably
    * @param schema the source's schema when it made the export

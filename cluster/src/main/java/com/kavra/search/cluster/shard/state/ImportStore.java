@@ -37,9 +37,9 @@ import org.slf4j.LoggerFactory;
  * The exports that this replica has downloaded, loaded into the engine so that applying {@code
  * Import} needs no file I/O.
  *
- * <p>A complete download stays on disk until a durable checkpoint has decided its move, or the log has superseded it. Until then
- * the log may yet name it, or be replayed, and at least a majority of the replicas must be able to
- * apply that record. Confined to the writer thread once it is opened.
+ * <p>A complete download stays on disk until a durable checkpoint has decided its move, or the log
+ * has superseded it. Until then the log may yet name it, or be replayed, and at least a majority of
+ * the replicas must be able to apply that record. Confined to the writer thread once it is opened.
  */
 public final class ImportStore {
   /** A file of a complete download is missing or fails its checksum. */

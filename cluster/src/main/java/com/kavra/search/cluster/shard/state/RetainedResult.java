@@ -2,14 +2,15 @@ package com.kavra.search.cluster.shard.state;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
-import java.util.zip.Deflater;
+
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.zip.Deflater;
 import java.util.zip.InflaterInputStream;
 
 /**

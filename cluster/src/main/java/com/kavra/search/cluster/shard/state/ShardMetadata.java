@@ -1,15 +1,12 @@
 package com.kavra.search.cluster.shard.state;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import com.kavra.search.cluster.shard.ownership.ExportId;
-import com.kavra.search.cluster.shard.protocol.ShardCommand.InspectImport;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
@@ -18,6 +15,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.protocol.JobReceipts;
+import com.kavra.search.cluster.shard.protocol.ShardCommand.InspectImport;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
@@ -31,6 +29,7 @@ import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,7 +168,9 @@ public final class ShardMetadata {
     return move.epoch() <= state.epoch() ? MovePhase.ABORTED : null;
   }
 
-  /** Returns whether the move of {@code export} awaits an import, which cannot be of that export. */
+  /**
+   * Returns whether the move of {@code export} awaits an import, which cannot be of that export.
+   */
   public boolean isExportSuperseded(ExportId export) {
     InspectImport inspection = latestInspections.get(export.move());
     return inspection != null && inspection.supersedesExport(export);
@@ -323,7 +325,8 @@ public final class ShardMetadata {
             movesWithoutFiles,
             comparisonState.equals(ComparisonState.INITIAL) ? null : comparisonState,
             emptiedShards,
-            jobs.exportJobs(_ -> true), List.copyOf(latestInspections.values())));
+            jobs.exportJobs(_ -> true),
+            List.copyOf(latestInspections.values())));
     writer.writeList(outgoingMoves.values(), (output, move) -> move.writeTo(output));
   }
 
