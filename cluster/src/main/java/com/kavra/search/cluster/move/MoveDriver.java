@@ -332,6 +332,13 @@ final class MoveDriver {
   }
 
   private void sendChanges(TargetState state) {
+    // The controller aborts such a move only after its next load report, which may be too late.
+    if (getPartitionState().phase() != PartitionPhase.FENCED
+        && source.getStateMachine().getComparisons().getState().hasUnresolvedDivergence()) {
+      LOG.warn("Aborting move {}, because the copies of its source differ", move);
+      continueAfter(source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> start());
+      return;
+    }
     long endSequenceNumber = getEngine().getNextSequenceNumber(move.partition());
     checkState(
         state.nextSequenceNumber() <= endSequenceNumber,
