@@ -39,6 +39,9 @@ final class RefusedWrites {
   /** The ids that several writes share. Null until the first refusal. */
   private @Nullable Set<String> repeatedIds;
 
+  /** The version of the map by which the names in {@link #refusals} were last resolved. */
+  private long resolvedMapVersion = -1;
+
   private RefusedWrites(List<PendingWrite> writes, ClusterMapSource mapSource) {
     this.writes = writes;
     this.mapSource = mapSource;
@@ -59,12 +62,22 @@ final class RefusedWrites {
       repeatedIds = findRepeatedIds();
     }
     if (repeatedIds.contains(write.request.id())) {
-      for (DocumentKey key : listKeys(write)) {
-        refusals.merge(
-            key,
-            new Refusal(write.requestIndex, error),
-            BinaryOperator.minBy(Comparator.comparingInt(Refusal::requestIndex)));
-      }
+      addRefusal(getKey(write), new Refusal(write.requestIndex, error));
+    }
+  }
+
+  private void addRefusal(DocumentKey writtenKey, Refusal refusal) {
+    for (DocumentKey key : listKeys(writtenKey)) {
+      refusals.merge(key, refusal, BinaryOperator.minBy(Comparator.comparingInt(Refusal::requestIndex)));
+    }
+  }
+
+  /** A retry reaches the index that its name denotes by then, as after the restore of an alias. */
+  private void resolveRefusedNames() {
+    long mapVersion = mapSource.getMap().getVersion();
+    if (mapVersion != resolvedMapVersion) {
+      resolvedMapVersion = mapVersion;
+      new HashMap<>(refusals).forEach(this::addRefusal);
     }
   }
 
@@ -73,7 +86,8 @@ final class RefusedWrites {
     if (refusals.isEmpty()) {
       return null;
     }
-    for (DocumentKey key : listKeys(write)) {
+    resolveRefusedNames();
+    for (DocumentKey key : listKeys(getKey(write))) {
       Refusal refusal = refusals.get(key);
       if (refusal != null && refusal.requestIndex < write.requestIndex) {
         return refusal.error;
@@ -116,7 +130,7 @@ final class RefusedWrites {
     int status = error.getType().getHttpStatus();
     KavraException refusal = status == 404 || status == 409 ? findEarlierRefusal(write) : null;
     KavraException revisedError = refusal == null ? error : refusal;
-    DocumentKey retriedKey = listKeys(write).getLast();
+    DocumentKey retriedKey = listKeys(getKey(write)).getLast();
     if (!revisedError.getType().isRetryable() || !laterSuccesses.contains(retriedKey)) {
       return revisedError;
     }
@@ -139,9 +153,12 @@ final class RefusedWrites {
     return duplicateIds;
   }
 
-  /** Returns the key for the name in {@code write}, and then that for its index, if it has one. */
-  private List<DocumentKey> listKeys(PendingWrite write) {
-    DocumentKey key = new DocumentKey(write.request.index(), write.request.id());
+  private static DocumentKey getKey(PendingWrite write) {
+    return new DocumentKey(write.request.index(), write.request.id());
+  }
+
+  /** Returns {@code key}, and then the key for the index of its name, if that has one. */
+  private List<DocumentKey> listKeys(DocumentKey key) {
     List<IndexMetadata> indices = mapSource.getMap().getNameResolver().findWriteIndices(key.name);
     return indices.size() == 1
         ? List.of(key, new DocumentKey(indices.getFirst().name(), key.id))

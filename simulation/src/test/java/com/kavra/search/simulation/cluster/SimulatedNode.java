@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
@@ -45,6 +46,7 @@ public final class SimulatedNode {
   private ClusterNode clusterNode;
   private NodeId id;
   private boolean isStopping;
+  private HeapAccounts heapAccounts;
   private BooleanSupplier dropsSearchTask = () -> false;
   private MemoryEngineFactory engines;
   private OptionalLong columnLimit = OptionalLong.empty();
@@ -80,6 +82,10 @@ public final class SimulatedNode {
 
   public SimulatedProcessMeter getProcessMeter() {
     return processMeter;
+  }
+
+  public HeapAccounts getHeapAccounts() {
+    return heapAccounts;
   }
 
   public ClusterNode getClusterNode() {
@@ -252,6 +258,7 @@ public final class SimulatedNode {
                     .getObservers()
                     .forEach(it -> it.onWriteApplied(this, shard, partition, previous, current)));
     columnLimit.ifPresent(engines::setColumnLimit);
+    heapAccounts = HeapAccounts.createForProcess();
     return new NodeResources(
         boot.transport(),
         executors,
@@ -260,7 +267,7 @@ public final class SimulatedNode {
         new SimulatedScheduler(
             boot.process().getWorkerExecutor(),
             random.split(),
-            () -> dropsSearchTask.getAsBoolean()),
+            () -> dropsSearchTask.getAsBoolean(), heapAccounts),
         observedLogs,
         engines,
         new MemorySearcher(),

@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.cluster;
 
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
@@ -9,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Runs search tasks in any order, with time slices that expire at random. */
-record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask)
+record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask, HeapAccounts heapAccounts)
     implements Scheduler {
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {
@@ -26,6 +27,11 @@ record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSuppl
   @Override
   public Executor getBackgroundExecutor() {
     return workers;
+  }
+
+  @Override
+  public HeapAccounts getHeapAccounts() {
+    return heapAccounts;
   }
 
   @Override

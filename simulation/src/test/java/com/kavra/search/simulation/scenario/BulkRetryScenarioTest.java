@@ -1,5 +1,17 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.cluster.write.WriteCoordinator;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.function.Supplier;
+import com.kavra.search.model.document.WriteOutcome;
+import java.util.concurrent.Executor;
+import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.scheduler.memory.HeapAccount;
+import java.util.concurrent.CompletableFuture;
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
@@ -39,6 +51,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class BulkRetryScenarioTest {
   private static final String INDEX = "shop";
+  private static final String OTHER_INDEX = "other";
   private static final String ALIAS = "live";
   private static final int ID_COUNT = 6;
   private static final int ITEM_COUNT = 60;
@@ -66,11 +79,39 @@ final class BulkRetryScenarioTest {
     /** A batch has no reply until the timeout, so the later chunks are not attempted. */
     DELAYED_BATCH,
     /** The timeout elapses between two chunks, or between the rounds of a repeated id. */
-    SLOW_ROUNDS;
+    SLOW_ROUNDS,
+    /** The index is being restored, which ends while the request writes to another index. */
+    RESTORE("is being restored"),
+    /** The alias moves to another index while the request writes one id under both names. */
+    ALIAS_CHANGE("ceased to denote"),
+    /** The search that precedes the widening of a field has no reply, and later prevents it. */
+    FAILED_WIDENING("did not finish within the timeout"),
+    /** The mapping changes that keep the order of new fields take half of the timeout. */
+    MANY_MAPPING_CHANGES("half of its timeout"),
+    /** The node's account of returned sources fills during the request. */
+    RETURNED_SOURCES("bytes of [_source]"),
+    /** The coordinator sheds the whole request, because many others are slow. */
+    OVERLOAD("faster than the cluster applies them");
+
+    /** A part of the message of some refusal in each run. */
+    private final String reason;
+
+    RefusalSource() {
+      this("");
+    }
+
+    RefusalSource(String reason) {
+      this.reason = reason;
+    }
 
     /** Returns false if a request of one chunk succeeds, or has only unknown outcomes. */
     boolean refusesSingleChunk(FeatureVersion version) {
-      return this != DELAYED_BATCH && (this != SLOW_ROUNDS || version == FeatureVersion.V4);
+      return this != DELAYED_BATCH && this != RETURNED_SOURCES && (this != SLOW_ROUNDS || version == FeatureVersion.V4);
+    }
+
+    /** Returns false if a refusal needs more items in one chunk. */
+    boolean refusesSmallChunks() {
+      return this != ALIAS_CHANGE;
     }
 
     /** Such a run sends only idempotent items, and also resends those that get 500. */
@@ -79,9 +120,30 @@ final class BulkRetryScenarioTest {
     }
   }
 
-  private final Map<String, Long> expectedValues = new HashMap<>();
+  private record DocumentKey(String index, String id) {}
+
+  /** An item, and its last outcome. */
+  private static final class Item {
+    final WriteRequest request;
+    final long value;
+    final boolean isValid;
+    WriteOutcome outcome;
+
+    Item(WriteRequest request, long value, boolean isValid) {
+      this.request = request;
+      this.value = value;
+      this.isValid = isValid;
+    }
+
+    int getStatus() {
+      return getStatuses(List.of(outcome)).getFirst();
+    }
+  }
+
+  private final Map<DocumentKey, Long> expectedValues = new HashMap<>();
+  private final Set<String> refusalReasons = new HashSet<>();
   private long nextValue;
-  private int refusalCount;
+  private int bulkNumber;
 
   static Stream<Arguments> listCases() {
     return Stream.of(RefusalSource.values())
@@ -94,7 +156,7 @@ final class BulkRetryScenarioTest {
                                 .filter(
                                     bytes ->
                                         bytes == SMALL_CHUNK_BYTES
-                                            || source.refusesSingleChunk(version))
+ ? source.refusesSmallChunks() : source.refusesSingleChunk(version))
                                 .mapToObj(bytes -> Arguments.of(source, version, bytes))));
   }
 
@@ -108,27 +170,33 @@ final class BulkRetryScenarioTest {
             chunkBytes,
             source == RefusalSource.PENDING_WRITES ? 1 : WriteSettings.DEFAULT.maxPendingBytes());
     Random random = new Random(source.ordinal() * 31L + chunkBytes);
-    for (int bulkNumber = 0; bulkNumber < BULK_COUNT; bulkNumber++) {
+    List<String> indices = usesOtherIndex(source) ? List.of(INDEX, OTHER_INDEX) : List.of(INDEX);
+    if (usesOtherIndex(source)) {
+      // The client's node leads at most one shard, so some batches cross the network.
+      client.createIndex(OTHER_INDEX, "{'number_of_shards': 2, 'partitions_per_generation': 2}", Listing.MAPPING);
+    }
+    for (bulkNumber = 0; bulkNumber < BULK_COUNT; bulkNumber++) {
       boolean usesAlias = bulkNumber % 3 != 0;
       List<Item> items =
           Stream.generate(() -> generateItem(random, usesAlias, source)).limit(ITEM_COUNT).toList();
-      Runnable repair = startFault(client, source);
+      Runnable repair = startFault(client, source, random);
       Duration timeout =
           switch (source) {
             case TIMEOUT, SLOW_ROUNDS, PENDING_WRITES -> Duration.ofMillis(600);
-            case ISOLATED_COORDINATOR, DELAYED_BATCH -> Duration.ofSeconds(2);
+            case ISOLATED_COORDINATOR, DELAYED_BATCH, FAILED_WIDENING, MANY_MAPPING_CHANGES -> Duration.ofSeconds(2);
             default -> Duration.ofSeconds(20);
           };
-      items = sendItems(client, items, timeout, source.hasUnknownOutcomes());
+      List<Item> refusedItems = sendItems(client, items, timeout, source, source.hasUnknownOutcomes());
       repair.run();
       client.cluster().getSimulator().runFor(Duration.ofSeconds(3));
-      for (int attemptNumber = 0; !items.isEmpty(); attemptNumber++) {
+      for (int attemptNumber = 0; !refusedItems.isEmpty(); attemptNumber++) {
         assertThat(attemptNumber).isLessThan(ITEM_COUNT);
-        items = sendItems(client, items, Duration.ofSeconds(20), /* allowsUnknownOutcome= */ false);
+        refusedItems = sendItems(client, refusedItems, Duration.ofSeconds(20), source, /* allowsUnknownOutcome= */ false);
       }
-      assertThat(readValues(client)).isEqualTo(expectedValues);
+      items.forEach(item -> checkAndApplyItem(item, source));
+      assertThat(readValues(client, indices)).isEqualTo(expectedValues);
     }
-    assertThat(refusalCount).isPositive();
+    assertThat(refusalReasons).anyMatch(reason -> reason.contains(source.reason));
   }
 
   @Test
@@ -147,75 +215,111 @@ final class BulkRetryScenarioTest {
         .containsExactly(429, 200, 200);
   }
 
-  private record Item(WriteRequest request, int expectedStatus) {}
+  private static boolean usesOtherIndex(RefusalSource source) {
+    return source == RefusalSource.RESTORE || source == RefusalSource.ALIAS_CHANGE;
+  }
 
-  /** Returns a random item, and applies it to {@link #expectedValues}. */
   private Item generateItem(Random random, boolean usesAlias, RefusalSource refusalSource) {
     String name = usesAlias && random.nextBoolean() ? ALIAS : INDEX;
-    String id = "id-" + random.nextInt(ID_COUNT);
+    if (refusalSource == RefusalSource.RESTORE && random.nextInt(4) == 0) {
+      name = OTHER_INDEX;
+    }
+    // Only a long alternation of names makes an item depend on the index of its alias.
+    if (refusalSource == RefusalSource.ALIAS_CHANGE) {
+      name = nextValue % 2 == 0 ? ALIAS : INDEX;
+    }
+    String id = "id-" + random.nextInt(refusalSource == RefusalSource.ALIAS_CHANGE ? 1 : ID_COUNT);
     long value = nextValue++;
-    // A full disk would delay a new field until the timeout, which leaves outcomes unknown.
-    boolean addsField = random.nextInt(10) == 0 && refusalSource != RefusalSource.FULL_DISK;
-    byte[] source = Listing.createSource(value, addsField ? "field" + value : null);
+    byte[] source = generateSource(random, value, refusalSource);
     int kind =
-        refusalSource.hasUnknownOutcomes()
+        refusalSource.hasUnknownOutcomes() || refusalSource == RefusalSource.ALIAS_CHANGE
             ? 2 * random.nextInt(2)
             : random.nextInt(refusalSource == RefusalSource.UNREACHABLE_CONTROLLER ? 7 : 6);
-    if (kind == 0) {
-      expectedValues.remove(id);
-      return new Item(createDeleteRequest(name, id), 200);
-    }
     if (kind == 6) {
-      return new Item(createIndexRequest(name, id, "{'value':'invalid'}"), 400);
+      return new Item(createIndexRequest(name, id, "{'value':'invalid'}"), value, /* isValid= */ false);
     }
-    boolean exists = expectedValues.containsKey(id);
+    // The simulated searcher ignores the query, so it finds an integer that would be rounded.
+    if (refusalSource == RefusalSource.FAILED_WIDENING && random.nextInt(10) == 0) {
+      return new Item(createIndexRequest(name, id, "{'code':1.5,'value':%d}".formatted(value)), value, /* isValid= */ false);
+    }
     WriteAction action =
         switch (kind) {
+          case 0 -> new WriteAction.Delete();
           case 1 -> new WriteAction.Create(source);
           case 2, 3 -> new WriteAction.Index(source);
-          default -> new WriteAction.Update(source, null, /* detectNoop= */ false);
+          default -> new WriteAction.Update(source, null, /* detectNoop= */ false, /* defersLaterWrites= */ false,
+              /* returnsSource= */ refusalSource == RefusalSource.RETURNED_SOURCES);
         };
-    int status = kind == 1 && exists ? 409 : kind > 3 && !exists ? 404 : 200;
-    if (status == 200) {
-      expectedValues.put(id, value);
+    return new Item(new WriteRequest(name, id, action, WriteCondition.NONE), value, /* isValid= */ true);
+  }
+
+  private static byte[] generateSource(Random random, long value, RefusalSource refusalSource) {
+    boolean addsField = random.nextInt(10) == 0;
+    return switch (refusalSource) {
+      // A full disk would delay a new field until the timeout, which leaves outcomes unknown.
+      case FULL_DISK, ALIAS_CHANGE -> Listing.createSource(value, null);
+      case MANY_MAPPING_CHANGES -> Listing.createSource(value, "field" + value);
+      default -> Listing.createSource(value, addsField ? "field" + value : null);
+    };
+  }
+
+  /** Requires the status that follows from the earlier items, and updates {@link #expectedValues}. */
+  private void checkAndApplyItem(Item item, RefusalSource source) {
+    String index = item.request.index();
+    if (index.equals(ALIAS)) {
+      index =
+          source == RefusalSource.ALIAS_CHANGE && item.outcome instanceof WriteOutcome.Success success
+              ? success.index()
+              : INDEX;
     }
-    return new Item(new WriteRequest(name, id, action, WriteCondition.NONE), status);
+    DocumentKey key = new DocumentKey(index, item.request.id());
+    boolean exists = expectedValues.containsKey(key);
+    int expectedStatus =
+        switch (item.request.action()) {
+          case WriteAction.Create _ when exists -> 409;
+          case WriteAction.Update _ when !exists -> 404;
+          default -> item.isValid ? 200 : 400;
+        };
+    assertThat(item.getStatus()).as("item %d: %s", item.value, item.outcome).isEqualTo(expectedStatus);
+    if (item.request.action() instanceof WriteAction.Delete) {
+      expectedValues.remove(key);
+    } else if (expectedStatus == 200) {
+      expectedValues.put(key, item.value);
+    }
   }
 
   /** Sends one bulk request, and returns its items that got 429 or 503. */
   private List<Item> sendItems(
-      NodeClient client, List<Item> items, Duration timeout, boolean allowsUnknownOutcome) {
-    List<WriteRequest> requests = items.stream().map(Item::request).toList();
-    List<Integer> statuses =
-        getStatuses(
-            client
-                .cluster()
-                .getSimulator()
-                .waitFor(
-                    client.node().getClusterNode().getWriteCoordinator().write(requests, timeout)));
+      NodeClient client, List<Item> items, Duration timeout, RefusalSource source, boolean allowsUnknownOutcome) {
+    List<WriteRequest> requests = items.stream().map(item -> item.request).toList();
+    List<WriteOutcome> outcomes =
+        client.cluster().getSimulator().waitFor(client.node().getClusterNode().getWriteCoordinator().write(requests, timeout));
+    String aliasIndex = source == RefusalSource.ALIAS_CHANGE ? ALIAS : INDEX;
     List<Item> refusedItems = new ArrayList<>();
-    Set<String> refusedIds = new HashSet<>();
+    Set<DocumentKey> refusedKeys = new HashSet<>();
     for (int index = 0; index < items.size(); index++) {
       Item item = items.get(index);
-      int status = statuses.get(index);
+      item.outcome = outcomes.get(index);
+      String name = item.request.index();
+      DocumentKey key = new DocumentKey(name.equals(ALIAS) ? aliasIndex : name, item.request.id());
+      int status = item.getStatus();
       if (status == 429 || status == 503 || (status == 500 && allowsUnknownOutcome)) {
-        refusalCount += status == 500 ? 0 : 1;
+        if (status != 500) {
+          refusalReasons.add(((WriteOutcome.Failure) item.outcome).error().getMessage());
+        }
         refusedItems.add(item);
-        refusedIds.add(item.request().id());
-        continue;
-      }
-      assertThat(status).as("item %d of %s", index, statuses).isEqualTo(item.expectedStatus());
-      if (status != 400) {
-        assertThat(refusedIds)
-            .as("ids refused before item %d of %s", index, statuses)
-            .doesNotContain(item.request().id());
+        refusedKeys.add(key);
+      } else if (status != 400) {
+        assertThat(refusedKeys)
+            .as("documents refused before item %d of %s", index, getStatuses(outcomes))
+            .doesNotContain(key);
       }
     }
     return refusedItems;
   }
 
   /** Returns the action that ends the fault. */
-  private static Runnable startFault(NodeClient client, RefusalSource source) {
+  private Runnable startFault(NodeClient client, RefusalSource source, Random random) {
     SimulatedCluster cluster = client.cluster();
     List<SimulatedNode> nodes = cluster.getNodes();
     return switch (source) {
@@ -254,11 +358,96 @@ final class BulkRetryScenarioTest {
         yield cluster.getNetwork()::heal;
       }
       case DELAYED_BATCH -> holdRequests(client, "shard.write");
-      case SLOW_ROUNDS -> {
+      case RESTORE -> startRestore(client);
+      case ALIAS_CHANGE -> {
+        moveAlias(client, OTHER_INDEX, INDEX);
+        cluster.getSimulator().runFor(Duration.ofSeconds(1));
+        // After 16 changes of name, the coordinator sends the items of both names together.
+        yield interruptRequest(client, /* batchCount= */ 16 + bulkNumber % 3, () -> startAliasMove(client, INDEX, OTHER_INDEX));
+      }
+      case FAILED_WIDENING -> {
+        assertThat(client.executeBulk(createIndexRequest(INDEX, "integer", "{'code':1,'value':0}")))
+            .containsExactly(200);
+        yield holdRequests(client, "search.query", "search.prepared_query", "group.applied_indexes", "raft.positions", "raft.read_index");
+      }
+      case RETURNED_SOURCES -> {
+        HeapAccount account = client.node().getHeapAccounts().returnedSources;
+        Runnable release =
+            interruptRequest(client, /* batchCount= */ random.nextInt(1, 4), () -> {
+              account.addBytes(account.getLimitBytes());
+              return CompletableFuture.allOf();
+            });
+        yield () -> {
+          release.run();
+          account.addBytes(-account.getLimitBytes());
+        };
+      }
+      case OVERLOAD -> overloadCoordinator(client);
+      case SLOW_ROUNDS, MANY_MAPPING_CHANGES -> {
         cluster.getNetwork().setMaxDelay(Duration.ofMillis(60));
         yield () -> cluster.getNetwork().setMaxDelay(Duration.ofMillis(1));
       }
     };
+  }
+
+  /** Replaces the index by its snapshot, whose download waits for the request's first batch. */
+  private Runnable startRestore(NodeClient client) {
+    ShopFixture shop = new ShopFixture(client);
+    shop.simulator.waitFor(shop.startSnapshot("snapshot-" + bulkNumber, INDEX));
+    SnapshotInfo snapshot = shop.awaitSnapshots().getLast();
+    shop.deleteIndex(INDEX);
+    Hold downloads = shop.cluster.getNetwork().holdMessages(message -> message.typeName().equals("snapshot.download"));
+    CompletableFuture<Void> restore = shop.startRestore(snapshot, INDEX);
+    shop.simulator.waitUntil(() -> downloads.getHeldCount() > 0);
+    Runnable release =
+        interruptRequest(client, /* batchCount= */ 1, () -> {
+          downloads.release();
+          return restore;
+        });
+    return () -> {
+      assertThat(restore).as("the restore at the end of the request").isCompleted();
+      release.run();
+    };
+  }
+
+  private static void moveAlias(NodeClient client, String source, String target) {
+    if (client.getIndex(ALIAS).name().equals(source)) {
+      client.cluster().getSimulator().waitFor(startAliasMove(client, source, target));
+    }
+  }
+
+  private static CompletableFuture<?> startAliasMove(NodeClient client, String source, String target) {
+    return client.getAdmin().updateAliases(
+        List.of(new AliasAction(AliasAction.Type.REMOVE, source, ALIAS), new AliasAction(AliasAction.Type.ADD, target, ALIAS)));
+  }
+
+  /** Holds the last of the client's next {@code batchCount} batches until {@code operation} has ended. */
+  private static Runnable interruptRequest(NodeClient client, int batchCount, Supplier<CompletableFuture<?>> operation) {
+    AtomicInteger remainingCount = new AtomicInteger(batchCount);
+    CompletableFuture<Void> heldBatch = new CompletableFuture<>();
+    Hold hold =
+        client.cluster().getNetwork().holdMessages(
+            message ->
+                message.fromHost().equals(client.node().getName())
+                    && message.typeName().equals("shard.write")
+                    && remainingCount.decrementAndGet() == 0
+                    && heldBatch.complete(null));
+    Executor nextStep = task -> client.cluster().getSimulator().schedule(Duration.ZERO, task);
+    var _ = heldBatch.thenComposeAsync(_ -> operation.get(), nextStep).thenRunAsync(hold::release, nextStep);
+    return hold::release;
+  }
+
+  /** Keeps slow requests pending, until the coordinator refuses one at once. */
+  private static Runnable overloadCoordinator(NodeClient client) {
+    Simulator simulator = client.cluster().getSimulator();
+    client.cluster().getNetwork().setMinDelay(Duration.ofMillis(120));
+    WriteCoordinator coordinator = client.node().getClusterNode().getWriteCoordinator();
+    for (int count = 0; catchThrowable(() -> coordinator.checkAdmission(new byte[0])) == null; count++) {
+      var _ = coordinator.write(List.of(createDeleteRequest(INDEX, "other-" + count)), Duration.ofSeconds(20));
+      assertThat(count).as("requests before the first refusal").isLessThan(20_000);
+      simulator.runFor(Duration.ofMillis(1));
+    }
+    return () -> client.cluster().getNetwork().setMinDelay(Duration.ofNanos(50_000));
   }
 
   private static Runnable holdRequests(NodeClient client, String... typeNames) {
@@ -294,15 +483,17 @@ final class BulkRetryScenarioTest {
         .map(replica -> (MemoryEngine) replica.getStateMachine().getEngine());
   }
 
-  private static Map<String, Long> readValues(NodeClient client) {
-    List<GetRequest> requests =
-        IntStream.range(0, ID_COUNT).mapToObj(i -> new GetRequest(INDEX, "id-" + i)).toList();
-    Map<String, Long> values = new HashMap<>();
-    for (GetResult result :
-        client.cluster().getSimulator().waitFor(client.getSearchService().getDocuments(requests))) {
-      assertThat(result).isNotInstanceOf(GetResult.Failed.class);
-      if (result instanceof GetResult.Found found) {
-        values.put(found.id(), Listing.readValue(found.source()));
+  private static Map<DocumentKey, Long> readValues(NodeClient client, List<String> indices) {
+    Map<DocumentKey, Long> values = new HashMap<>();
+    for (String index : indices) {
+      List<GetRequest> requests =
+          IntStream.range(0, ID_COUNT).mapToObj(i -> new GetRequest(index, "id-" + i)).toList();
+      for (GetResult result :
+          client.cluster().getSimulator().waitFor(client.getSearchService().getDocuments(requests))) {
+        assertThat(result).isNotInstanceOf(GetResult.Failed.class);
+        if (result instanceof GetResult.Found found) {
+          values.put(new DocumentKey(index, found.id()), Listing.readValue(found.source()));
+        }
       }
     }
     return values;
