@@ -9,6 +9,8 @@ Jobs, live reindexes, snapshots and recoveries had separate random runs, and non
 `CombinedRun` draws 22 operations on one alias of five nodes, and writes through it between them. The high bits of a value number its write, and each job adds its own power of two, so one value shows both.
 Copies differ by a tombstone that no request sees, so the other checks stay exact during a difference.
 
+A second run of each seed adds `NetworkFaults`: cuts, losses, duplicates and delays during the writes after each operation, and during each restore and recovery. The operator's requests themselves are sent between the faults.
+
 Adding the operations to `RandomRun` was rejected: its checkers assume one index whose history only grows, which a restore and a recovery end.
 
 ## Result

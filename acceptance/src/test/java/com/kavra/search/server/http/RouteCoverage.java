@@ -5,6 +5,10 @@ import static java.util.stream.Collectors.toCollection;
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.server.admin.ClusterEndpoints;
+import com.kavra.search.server.admin.ComparisonEndpoints;
+import com.kavra.search.server.admin.RecoveryEndpoints;
+import com.kavra.search.server.admin.UpgradeEndpoints;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.job.JobEndpoints;
@@ -18,12 +22,35 @@ import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Tracks which routes of the OpenSearch API have had no successful request. Thread-safe. */
 public final class RouteCoverage {
-  private final Router router = createRouter();
-  private final Set<String> missingCalls =
-      router
-          .listRoutes()
-          .flatMap(route -> route.methods().stream().map(method -> describeCall(route, method)))
-          .collect(toCollection(ConcurrentSkipListSet::new));
+  private static final SearchCoordinator SEARCHES =
+      Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
+
+  private final Router router;
+  private final Set<String> missingCalls;
+
+  public RouteCoverage() {
+    this(createRouter());
+  }
+
+  private RouteCoverage(Router router) {
+    this.router = router;
+    missingCalls =
+        router
+            .listRoutes()
+            .flatMap(route -> route.methods().stream().map(method -> describeCall(route, method)))
+            .collect(toCollection(ConcurrentSkipListSet::new));
+  }
+
+  /** Also tracks the routes below {@code /_kavra}, except those for monitoring and the console. */
+  public static RouteCoverage createWithOperatorRoutes() {
+    Router router = createRouter();
+    createJobEndpoints().registerLiveReindex(router);
+    ClusterEndpoints.register(router, null, null, null);
+    new RecoveryEndpoints(null).register(router);
+    new ComparisonEndpoints(null).register(router);
+    new UpgradeEndpoints(null).register(router);
+    return new RouteCoverage(router);
+  }
 
   public void recordResponse(String method, String uri, int status) {
 
@@ -53,18 +80,21 @@ public final class RouteCoverage {
     return (method.equals("HEAD") ? method : route.methods().getFirst()) + " " + route.paths();
   }
 
+  private static JobEndpoints createJobEndpoints() {
+    return new JobEndpoints(null, SEARCHES, List.of());
+  }
+
   /** No handler runs, so the endpoints need no node. */
   private static Router createRouter() {
     Router router = new Router();
-    SearchCoordinator searches = Reflection.newProxy(SearchCoordinator.class, (_, _, _) -> null);
     RestApi.register(
         router,
         "node",
         null,
         null,
         new WriteEndpoints(null, null, null, null),
-        new JobEndpoints(null, searches, List.of()),
-        searches,
+        createJobEndpoints(),
+        SEARCHES,
         null);
     new PointInTimeEndpoints(null).register(router);
     new RepositoryEndpoints(null, null).register(router);

@@ -68,7 +68,8 @@ final class RefusedWrites {
 
   private void addRefusal(DocumentKey writtenKey, Refusal refusal) {
     for (DocumentKey key : listKeys(writtenKey)) {
-      refusals.merge(key, refusal, BinaryOperator.minBy(Comparator.comparingInt(Refusal::requestIndex)));
+      refusals.merge(
+          key, refusal, BinaryOperator.minBy(Comparator.comparingInt(Refusal::requestIndex)));
     }
   }
 

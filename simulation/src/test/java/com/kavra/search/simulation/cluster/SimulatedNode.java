@@ -1,6 +1,5 @@
 package com.kavra.search.simulation.cluster;
 
-import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.DataDirectory;
 import com.kavra.search.cluster.membership.NodeDescription;
@@ -19,6 +18,7 @@ import com.kavra.search.replication.simulated.SimulatedMachine;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.simulation.engine.MemoryEngineFactory;
 import com.kavra.search.simulation.engine.MemorySearcher;
 import java.io.IOException;
@@ -267,7 +267,8 @@ public final class SimulatedNode {
         new SimulatedScheduler(
             boot.process().getWorkerExecutor(),
             random.split(),
-            () -> dropsSearchTask.getAsBoolean(), heapAccounts),
+            () -> dropsSearchTask.getAsBoolean(),
+            heapAccounts),
         observedLogs,
         engines,
         new MemorySearcher(),

@@ -1,16 +1,17 @@
 package com.kavra.search.simulation.cluster;
 
-import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.SearchTask;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Runs search tasks in any order, with time slices that expire at random. */
-record SimulatedScheduler(Executor workers, RandomGenerator random, BooleanSupplier dropsTask, HeapAccounts heapAccounts)
+record SimulatedScheduler(
+    Executor workers, RandomGenerator random, BooleanSupplier dropsTask, HeapAccounts heapAccounts)
     implements Scheduler {
   @Override
   public void submit(SearchTask task, SearchClass searchClass, int affinityKey) {

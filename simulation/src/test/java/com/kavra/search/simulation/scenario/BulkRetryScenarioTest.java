@@ -1,29 +1,25 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.cluster.write.WriteCoordinator;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.function.Supplier;
-import com.kavra.search.model.document.WriteOutcome;
-import java.util.concurrent.Executor;
-import com.kavra.search.cluster.AliasAction;
-import com.kavra.search.scheduler.memory.HeapAccount;
-import java.util.concurrent.CompletableFuture;
-import com.kavra.search.cluster.snapshot.SnapshotInfo;
-import com.kavra.search.replication.simulated.Simulator;
-import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static com.kavra.search.simulation.scenario.NodeClient.createDeleteRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.getStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.cluster.snapshot.SnapshotInfo;
+import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
@@ -37,7 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,7 +105,9 @@ final class BulkRetryScenarioTest {
 
     /** Returns false if a request of one chunk succeeds, or has only unknown outcomes. */
     boolean refusesSingleChunk(FeatureVersion version) {
-      return this != DELAYED_BATCH && this != RETURNED_SOURCES && (this != SLOW_ROUNDS || version == FeatureVersion.V4);
+      return this != DELAYED_BATCH
+          && this != RETURNED_SOURCES
+          && (this != SLOW_ROUNDS || version == FeatureVersion.V4);
     }
 
     /** Returns false if a refusal needs more items in one chunk. */
@@ -156,7 +157,8 @@ final class BulkRetryScenarioTest {
                                 .filter(
                                     bytes ->
                                         bytes == SMALL_CHUNK_BYTES
- ? source.refusesSmallChunks() : source.refusesSingleChunk(version))
+                                            ? source.refusesSmallChunks()
+                                            : source.refusesSingleChunk(version))
                                 .mapToObj(bytes -> Arguments.of(source, version, bytes))));
   }
 
@@ -173,7 +175,8 @@ final class BulkRetryScenarioTest {
     List<String> indices = usesOtherIndex(source) ? List.of(INDEX, OTHER_INDEX) : List.of(INDEX);
     if (usesOtherIndex(source)) {
       // The client's node leads at most one shard, so some batches cross the network.
-      client.createIndex(OTHER_INDEX, "{'number_of_shards': 2, 'partitions_per_generation': 2}", Listing.MAPPING);
+      client.createIndex(
+          OTHER_INDEX, "{'number_of_shards': 2, 'partitions_per_generation': 2}", Listing.MAPPING);
     }
     for (bulkNumber = 0; bulkNumber < BULK_COUNT; bulkNumber++) {
       boolean usesAlias = bulkNumber % 3 != 0;
@@ -183,15 +186,23 @@ final class BulkRetryScenarioTest {
       Duration timeout =
           switch (source) {
             case TIMEOUT, SLOW_ROUNDS, PENDING_WRITES -> Duration.ofMillis(600);
-            case ISOLATED_COORDINATOR, DELAYED_BATCH, FAILED_WIDENING, MANY_MAPPING_CHANGES -> Duration.ofSeconds(2);
+            case ISOLATED_COORDINATOR, DELAYED_BATCH, FAILED_WIDENING, MANY_MAPPING_CHANGES ->
+                Duration.ofSeconds(2);
             default -> Duration.ofSeconds(20);
           };
-      List<Item> refusedItems = sendItems(client, items, timeout, source, source.hasUnknownOutcomes());
+      List<Item> refusedItems =
+          sendItems(client, items, timeout, source, source.hasUnknownOutcomes());
       repair.run();
       client.cluster().getSimulator().runFor(Duration.ofSeconds(3));
       for (int attemptNumber = 0; !refusedItems.isEmpty(); attemptNumber++) {
         assertThat(attemptNumber).isLessThan(ITEM_COUNT);
-        refusedItems = sendItems(client, refusedItems, Duration.ofSeconds(20), source, /* allowsUnknownOutcome= */ false);
+        refusedItems =
+            sendItems(
+                client,
+                refusedItems,
+                Duration.ofSeconds(20),
+                source,
+                /* allowsUnknownOutcome= */ false);
       }
       items.forEach(item -> checkAndApplyItem(item, source));
       assertThat(readValues(client, indices)).isEqualTo(expectedValues);
@@ -236,21 +247,31 @@ final class BulkRetryScenarioTest {
             ? 2 * random.nextInt(2)
             : random.nextInt(refusalSource == RefusalSource.UNREACHABLE_CONTROLLER ? 7 : 6);
     if (kind == 6) {
-      return new Item(createIndexRequest(name, id, "{'value':'invalid'}"), value, /* isValid= */ false);
+      return new Item(
+          createIndexRequest(name, id, "{'value':'invalid'}"), value, /* isValid= */ false);
     }
     // The simulated searcher ignores the query, so it finds an integer that would be rounded.
     if (refusalSource == RefusalSource.FAILED_WIDENING && random.nextInt(10) == 0) {
-      return new Item(createIndexRequest(name, id, "{'code':1.5,'value':%d}".formatted(value)), value, /* isValid= */ false);
+      return new Item(
+          createIndexRequest(name, id, "{'code':1.5,'value':%d}".formatted(value)),
+          value,
+          /* isValid= */ false);
     }
     WriteAction action =
         switch (kind) {
           case 0 -> new WriteAction.Delete();
           case 1 -> new WriteAction.Create(source);
           case 2, 3 -> new WriteAction.Index(source);
-          default -> new WriteAction.Update(source, null, /* detectNoop= */ false, /* defersLaterWrites= */ false,
-              /* returnsSource= */ refusalSource == RefusalSource.RETURNED_SOURCES);
+          default ->
+              new WriteAction.Update(
+                  source,
+                  null,
+                  /* detectNoop= */ false,
+                  /* defersLaterWrites= */ false,
+                  /* returnsSource= */ refusalSource == RefusalSource.RETURNED_SOURCES);
         };
-    return new Item(new WriteRequest(name, id, action, WriteCondition.NONE), value, /* isValid= */ true);
+    return new Item(
+        new WriteRequest(name, id, action, WriteCondition.NONE), value, /* isValid= */ true);
   }
 
   private static byte[] generateSource(Random random, long value, RefusalSource refusalSource) {
@@ -263,12 +284,15 @@ final class BulkRetryScenarioTest {
     };
   }
 
-  /** Requires the status that follows from the earlier items, and updates {@link #expectedValues}. */
+  /**
+   * Requires the status that follows from the earlier items, and updates {@link #expectedValues}.
+   */
   private void checkAndApplyItem(Item item, RefusalSource source) {
     String index = item.request.index();
     if (index.equals(ALIAS)) {
       index =
-          source == RefusalSource.ALIAS_CHANGE && item.outcome instanceof WriteOutcome.Success success
+          source == RefusalSource.ALIAS_CHANGE
+                  && item.outcome instanceof WriteOutcome.Success success
               ? success.index()
               : INDEX;
     }
@@ -280,7 +304,9 @@ final class BulkRetryScenarioTest {
           case WriteAction.Update _ when !exists -> 404;
           default -> item.isValid ? 200 : 400;
         };
-    assertThat(item.getStatus()).as("item %d: %s", item.value, item.outcome).isEqualTo(expectedStatus);
+    assertThat(item.getStatus())
+        .as("item %d: %s", item.value, item.outcome)
+        .isEqualTo(expectedStatus);
     if (item.request.action() instanceof WriteAction.Delete) {
       expectedValues.remove(key);
     } else if (expectedStatus == 200) {
@@ -290,10 +316,17 @@ final class BulkRetryScenarioTest {
 
   /** Sends one bulk request, and returns its items that got 429 or 503. */
   private List<Item> sendItems(
-      NodeClient client, List<Item> items, Duration timeout, RefusalSource source, boolean allowsUnknownOutcome) {
+      NodeClient client,
+      List<Item> items,
+      Duration timeout,
+      RefusalSource source,
+      boolean allowsUnknownOutcome) {
     List<WriteRequest> requests = items.stream().map(item -> item.request).toList();
     List<WriteOutcome> outcomes =
-        client.cluster().getSimulator().waitFor(client.node().getClusterNode().getWriteCoordinator().write(requests, timeout));
+        client
+            .cluster()
+            .getSimulator()
+            .waitFor(client.node().getClusterNode().getWriteCoordinator().write(requests, timeout));
     String aliasIndex = source == RefusalSource.ALIAS_CHANGE ? ALIAS : INDEX;
     List<Item> refusedItems = new ArrayList<>();
     Set<DocumentKey> refusedKeys = new HashSet<>();
@@ -363,20 +396,32 @@ final class BulkRetryScenarioTest {
         moveAlias(client, OTHER_INDEX, INDEX);
         cluster.getSimulator().runFor(Duration.ofSeconds(1));
         // After 16 changes of name, the coordinator sends the items of both names together.
-        yield interruptRequest(client, /* batchCount= */ 16 + bulkNumber % 3, () -> startAliasMove(client, INDEX, OTHER_INDEX));
+        yield interruptRequest(
+            client,
+            /* batchCount= */ 16 + bulkNumber % 3,
+            () -> startAliasMove(client, INDEX, OTHER_INDEX));
       }
       case FAILED_WIDENING -> {
         assertThat(client.executeBulk(createIndexRequest(INDEX, "integer", "{'code':1,'value':0}")))
             .containsExactly(200);
-        yield holdRequests(client, "search.query", "search.prepared_query", "group.applied_indexes", "raft.positions", "raft.read_index");
+        yield holdRequests(
+            client,
+            "search.query",
+            "search.prepared_query",
+            "group.applied_indexes",
+            "raft.positions",
+            "raft.read_index");
       }
       case RETURNED_SOURCES -> {
         HeapAccount account = client.node().getHeapAccounts().returnedSources;
         Runnable release =
-            interruptRequest(client, /* batchCount= */ random.nextInt(1, 4), () -> {
-              account.addBytes(account.getLimitBytes());
-              return CompletableFuture.allOf();
-            });
+            interruptRequest(
+                client,
+                /* batchCount= */ random.nextInt(1, 4),
+                () -> {
+                  account.addBytes(account.getLimitBytes());
+                  return CompletableFuture.allOf();
+                });
         yield () -> {
           release.run();
           account.addBytes(-account.getLimitBytes());
@@ -396,14 +441,20 @@ final class BulkRetryScenarioTest {
     shop.simulator.waitFor(shop.startSnapshot("snapshot-" + bulkNumber, INDEX));
     SnapshotInfo snapshot = shop.awaitSnapshots().getLast();
     shop.deleteIndex(INDEX);
-    Hold downloads = shop.cluster.getNetwork().holdMessages(message -> message.typeName().equals("snapshot.download"));
+    Hold downloads =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("snapshot.download"));
     CompletableFuture<Void> restore = shop.startRestore(snapshot, INDEX);
     shop.simulator.waitUntil(() -> downloads.getHeldCount() > 0);
     Runnable release =
-        interruptRequest(client, /* batchCount= */ 1, () -> {
-          downloads.release();
-          return restore;
-        });
+        interruptRequest(
+            client,
+            /* batchCount= */ 1,
+            () -> {
+              downloads.release();
+              return restore;
+            });
     return () -> {
       assertThat(restore).as("the restore at the end of the request").isCompleted();
       release.run();
@@ -416,24 +467,39 @@ final class BulkRetryScenarioTest {
     }
   }
 
-  private static CompletableFuture<?> startAliasMove(NodeClient client, String source, String target) {
-    return client.getAdmin().updateAliases(
-        List.of(new AliasAction(AliasAction.Type.REMOVE, source, ALIAS), new AliasAction(AliasAction.Type.ADD, target, ALIAS)));
+  private static CompletableFuture<?> startAliasMove(
+      NodeClient client, String source, String target) {
+    return client
+        .getAdmin()
+        .updateAliases(
+            List.of(
+                new AliasAction(AliasAction.Type.REMOVE, source, ALIAS),
+                new AliasAction(AliasAction.Type.ADD, target, ALIAS)));
   }
 
-  /** Holds the last of the client's next {@code batchCount} batches until {@code operation} has ended. */
-  private static Runnable interruptRequest(NodeClient client, int batchCount, Supplier<CompletableFuture<?>> operation) {
+  /**
+   * Holds the last of the client's next {@code batchCount} batches until {@code operation} has
+   * ended.
+   */
+  private static Runnable interruptRequest(
+      NodeClient client, int batchCount, Supplier<CompletableFuture<?>> operation) {
     AtomicInteger remainingCount = new AtomicInteger(batchCount);
     CompletableFuture<Void> heldBatch = new CompletableFuture<>();
     Hold hold =
-        client.cluster().getNetwork().holdMessages(
-            message ->
-                message.fromHost().equals(client.node().getName())
-                    && message.typeName().equals("shard.write")
-                    && remainingCount.decrementAndGet() == 0
-                    && heldBatch.complete(null));
+        client
+            .cluster()
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.fromHost().equals(client.node().getName())
+                        && message.typeName().equals("shard.write")
+                        && remainingCount.decrementAndGet() == 0
+                        && heldBatch.complete(null));
     Executor nextStep = task -> client.cluster().getSimulator().schedule(Duration.ZERO, task);
-    var _ = heldBatch.thenComposeAsync(_ -> operation.get(), nextStep).thenRunAsync(hold::release, nextStep);
+    var _ =
+        heldBatch
+            .thenComposeAsync(_ -> operation.get(), nextStep)
+            .thenRunAsync(hold::release, nextStep);
     return hold::release;
   }
 
@@ -442,8 +508,12 @@ final class BulkRetryScenarioTest {
     Simulator simulator = client.cluster().getSimulator();
     client.cluster().getNetwork().setMinDelay(Duration.ofMillis(120));
     WriteCoordinator coordinator = client.node().getClusterNode().getWriteCoordinator();
-    for (int count = 0; catchThrowable(() -> coordinator.checkAdmission(new byte[0])) == null; count++) {
-      var _ = coordinator.write(List.of(createDeleteRequest(INDEX, "other-" + count)), Duration.ofSeconds(20));
+    for (int count = 0;
+        catchThrowable(() -> coordinator.checkAdmission(new byte[0])) == null;
+        count++) {
+      var _ =
+          coordinator.write(
+              List.of(createDeleteRequest(INDEX, "other-" + count)), Duration.ofSeconds(20));
       assertThat(count).as("requests before the first refusal").isLessThan(20_000);
       simulator.runFor(Duration.ofMillis(1));
     }
@@ -489,7 +559,10 @@ final class BulkRetryScenarioTest {
       List<GetRequest> requests =
           IntStream.range(0, ID_COUNT).mapToObj(i -> new GetRequest(index, "id-" + i)).toList();
       for (GetResult result :
-          client.cluster().getSimulator().waitFor(client.getSearchService().getDocuments(requests))) {
+          client
+              .cluster()
+              .getSimulator()
+              .waitFor(client.getSearchService().getDocuments(requests))) {
         assertThat(result).isNotInstanceOf(GetResult.Failed.class);
         if (result instanceof GetResult.Found found) {
           values.put(new DocumentKey(index, found.id()), Listing.readValue(found.source()));

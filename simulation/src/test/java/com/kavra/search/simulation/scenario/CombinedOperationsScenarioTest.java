@@ -16,4 +16,10 @@ final class CombinedOperationsScenarioTest {
   void invariantsHold(long seed) {
     CombinedRun.run(seed);
   }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void invariantsHoldUnderNetworkFaults(long seed) {
+    CombinedRun.runWithNetworkFaults(seed);
+  }
 }

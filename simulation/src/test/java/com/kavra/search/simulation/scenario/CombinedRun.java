@@ -16,6 +16,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexRouting;
+import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobLimits;
@@ -29,13 +30,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The run of one seed in which a client writes through an alias, while an operator starts jobs,
  * live reindexes, snapshots, restores, mapping changes, comparisons of differing copies and
- * recoveries at random.
+ * recoveries at random. With network faults, those meet the work that an operation has started, and
+ * interrupt recoveries and restores.
  *
  * <ul>
  *   <li>The alias has every acknowledged write, unless its own index lost a majority or was
@@ -62,12 +65,13 @@ public final class CombinedRun {
   private final ShopFixture shop;
   private final AliasHistory history;
   private final AliasJobs jobs;
+  private final @Nullable NetworkFaults networkFaults;
   private long nextNumber;
 
   /** Keeps live reindexes following their sources, where a lost update changes no count. */
   private boolean areCutoversRefused;
 
-  private CombinedRun(long seed) {
+  private CombinedRun(long seed, boolean hasNetworkFaults) {
     random = new SplittableRandom(seed).split();
     shop = ShopFixture.start(seed, NODE_COUNT);
     shop.createIndex("first", /* shardCount= */ 2, /* replicaCount= */ 4, ALIAS);
@@ -83,10 +87,15 @@ public final class CombinedRun {
     shop.client = new NodeClient(shop.cluster, shuffleOtherNodes().getFirst());
     history = new AliasHistory(shop, random);
     jobs = new AliasJobs(shop);
+    networkFaults = hasNetworkFaults ? new NetworkFaults(shop.cluster, random.split()) : null;
   }
 
   public static void run(long seed) {
-    new CombinedRun(seed).runSteps();
+    new CombinedRun(seed, /* hasNetworkFaults= */ false).runSteps();
+  }
+
+  static void runWithNetworkFaults(long seed) {
+    new CombinedRun(seed, /* hasNetworkFaults= */ true).runSteps();
   }
 
   private void runSteps() {
@@ -107,10 +116,30 @@ public final class CombinedRun {
         case 9 -> loseMetadataGroupAndRecover();
         default -> loseMajorityAndRecover();
       }
-      history.writeDocuments(Duration.ofMillis(random.nextInt(4000)));
+      runNetworkFaults(() -> history.writeDocuments(Duration.ofMillis(random.nextInt(4000))));
       history.checkAcknowledgedWrites();
     }
     restoreSnapshot();
+  }
+
+  /** Runs {@code step} once, and under network faults if the run has them. */
+  private void runNetworkFaults(Runnable step) {
+    if (networkFaults == null) {
+      step.run();
+      return;
+    }
+    shop.simulator.runFor(Duration.ofNanos(shop.simulator.drawSkewedNanos(Duration.ofSeconds(3))));
+    networkFaults.startFaults();
+    step.run();
+    networkFaults.endFaults();
+    // The next operation needs the controller, which may change once more.
+    shop.simulator.runFor(Duration.ofSeconds(3));
+  }
+
+  private void awaitNetworkFaults() {
+    if (networkFaults != null) {
+      runNetworkFaults(() -> shop.simulator.runFor(Duration.ofMillis(random.nextInt(6000))));
+    }
   }
 
   private void startLiveReindex(int expectedStatus) {
@@ -159,7 +188,17 @@ public final class CombinedRun {
         shop.cluster.getNewestMap().getIndices().stream()
             .map(IndexMetadata::name)
             .collect(Collectors.joining(",")));
-    shop.restoreSnapshot(snapshot, "restored-" + nextNumber++);
+    CompletableFuture<Void> restore = shop.startRestore(snapshot, "restored-" + nextNumber++);
+    if (networkFaults != null) {
+      // The faults meet the restore, and not its request, which would get 503.
+      shop.simulator.waitUntil(
+          () ->
+              restore.isDone()
+                  || shop.client.node().getMap().getSnapshotJobs().stream()
+                      .anyMatch(SnapshotJob::isActive));
+    }
+    awaitNetworkFaults();
+    shop.simulator.waitFor(restore);
     history.checkRestoredWrites(snapshot.summary().name());
     assertThat(shop.client.getIndex(ALIAS).settings().isWriteBlocked()).isFalse();
     history.adoptCurrentDocuments();
@@ -285,7 +324,16 @@ public final class CombinedRun {
     shop.simulator.runFor(Duration.ofMillis(random.nextInt(100)));
     startSnapshot();
     addField();
-    shop.simulator.waitFor(recovery);
+    awaitNetworkFaults();
+    if (networkFaults == null) {
+      shop.simulator.waitFor(recovery);
+      return;
+    }
+    // A step whose message is lost fails after five minutes, and the operator repeats the recovery.
+    assertThat(shop.simulator.runUntil(recovery::isDone, Duration.ofMinutes(6))).isTrue();
+    if (recovery.isCompletedExceptionally() && !shop.client.planRecovery().isEmpty()) {
+      shop.client.runRecovery();
+    }
   }
 
   private List<SimulatedNode> shuffleOtherNodes() {

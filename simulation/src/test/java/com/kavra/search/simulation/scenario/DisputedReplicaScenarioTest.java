@@ -141,7 +141,7 @@ final class DisputedReplicaScenarioTest {
     Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
     corruptDocument(shop, shop.client.node());
     shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
-    shop.simulator.runFor(Duration.ofSeconds(3));
+    waitForCopyOfCorruptDocument(shop);
 
     crashNodeOfTask(shop);
 
@@ -192,8 +192,14 @@ final class DisputedReplicaScenarioTest {
     shop.simulator.runFor(Duration.ofSeconds(5));
     assertThat(shop.readValues("destination")).isNotEmpty().doesNotContainKey("id-3");
     corruptDocument(shop, node);
-    while (!shop.readValues("destination").containsKey("id-3")) {
-      assertThat(shop.cluster.getNewestMap().getJobs()).allMatch(Job::isActive);
+    waitForCopyOfCorruptDocument(shop);
+    assertThat(shop.cluster.getNewestMap().getJobs()).allMatch(Job::isActive);
+  }
+
+  /** Also returns if the task ends without it. */
+  private static void waitForCopyOfCorruptDocument(ShopFixture shop) {
+    while (!shop.readValues("destination").containsKey("id-3")
+        && shop.cluster.getNewestMap().getJobs().stream().anyMatch(Job::isActive)) {
       shop.simulator.runFor(Duration.ofSeconds(1));
     }
   }

@@ -1,31 +1,32 @@
 package com.kavra.search.simulation.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.SplittableRandom;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.Comparator;
-import java.time.Duration;
-import java.util.Collections;
-import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.model.FeatureVersion;
-import java.util.ArrayList;
-import com.kavra.search.engine.DocumentState;
-import java.util.Random;
-import java.nio.file.Files;
 import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.engine.ShardEngine;
-import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
-import java.util.stream.LongStream;
+import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.engine.Listing;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A shard of three voters and two search replicas has the outcome {@code no_majority}. The seed
@@ -55,14 +56,16 @@ final class DisputedShardScenarioTest {
   }
 
   static Stream<Arguments> listCases() {
-    return Stream.of(Move.values()).flatMap(move -> listSeeds().mapToObj(seed -> Arguments.of(move, seed)));
+    return Stream.of(Move.values())
+        .flatMap(move -> listSeeds().mapToObj(seed -> Arguments.of(move, seed)));
   }
 
   @ParameterizedTest(name = "{0}, seed {1}")
   @MethodSource("listCases")
   void drainOfTheWrongCopiesKeepsTheCorrectOne(Move move, long seed) {
     startCluster(seed);
-    Hold downloads = shop.cluster.getNetwork().holdMessages(message -> message.typeName().equals("move.stage"));
+    Hold downloads =
+        shop.cluster.getNetwork().holdMessages(message -> message.typeName().equals("move.stage"));
     if (move != Move.NONE) {
       startMove(move);
       shop.simulator.waitUntil(() -> downloads.getHeldCount() > 0);
@@ -113,7 +116,9 @@ final class DisputedShardScenarioTest {
     random = new Random(new SplittableRandom(seed).nextLong());
     shop = ShopFixture.start(seed, NODE_COUNT);
     shop.client.createIndex(
-        INDEX, "{'number_of_shards':2,'number_of_replicas':4,'max_voters':3,'partitions_per_generation':4}", Listing.MAPPING);
+        INDEX,
+        "{'number_of_shards':2,'number_of_replicas':4,'max_voters':3,'partitions_per_generation':4}",
+        Listing.MAPPING);
     ShopFixture.writeAll(shop.client, INDEX, 1);
     shop.cluster.waitUntilSettled();
     partition = new PartitionId(0, shop.client.getIndex(INDEX).computeSlot("id-0"));
@@ -140,13 +145,22 @@ final class DisputedShardScenarioTest {
     getEngine(node, shardId)
         .putDocumentState(
             partition,
-            new DocumentState("id-0", original.version() + versionIncrement, original.sequenceNumber(), original.source(), 0),
+            new DocumentState(
+                "id-0",
+                original.version() + versionIncrement,
+                original.sequenceNumber(),
+                original.source(),
+                0),
             FeatureVersion.LATEST);
   }
 
   private void startMove(Move move) {
     PartitionId foreign =
-        IntStream.range(0, 4).mapToObj(slot -> new PartitionId(0, slot)).filter(other -> !findOwner(other).equals(shardId)).findFirst().orElseThrow();
+        IntStream.range(0, 4)
+            .mapToObj(slot -> new PartitionId(0, slot))
+            .filter(other -> !findOwner(other).equals(shardId))
+            .findFirst()
+            .orElseThrow();
     shop.simulator.waitFor(
         move == Move.FROM_THE_SHARD
             ? shop.client.getAdmin().startMove(INDEX, partition, findOwner(foreign))
@@ -154,14 +168,23 @@ final class DisputedShardScenarioTest {
   }
 
   private void compareCopies() {
-    shop.simulator.waitFor(shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
+    shop.simulator.waitFor(
+        shop.client.node().getClusterNode().getComparisonAdmin().requestComparisons());
     shop.simulator.waitUntil(
-        () -> shop.cluster.findNewestReplica(shardId).orElseThrow().getStateMachine().getComparisons().getState().hasUnresolvedDivergence());
+        () ->
+            shop.cluster
+                .findNewestReplica(shardId)
+                .orElseThrow()
+                .getStateMachine()
+                .getComparisons()
+                .getState()
+                .hasUnresolvedDivergence());
   }
 
   private void drainNodes(List<SimulatedNode> nodes) {
     nodes.forEach(_ -> shop.cluster.addNode());
-    shop.simulator.waitFor(shop.client.getAdmin().drainNodes(nodes.stream().map(SimulatedNode::getName).toList()));
+    shop.simulator.waitFor(
+        shop.client.getAdmin().drainNodes(nodes.stream().map(SimulatedNode::getName).toList()));
     shop.simulator.runFor(Duration.ofSeconds(40));
     shop.cluster.waitUntilSettled();
   }
@@ -169,14 +192,17 @@ final class DisputedShardScenarioTest {
   private void writeOtherDocuments(long value) {
     assertThat(
             shop.client.executeBulk(
-                IntStream.range(1, ShopFixture.DOCUMENT_COUNT).mapToObj(number -> ShopFixture.createWrite(INDEX, number, value)).toArray(WriteRequest[]::new)))
+                IntStream.range(1, ShopFixture.DOCUMENT_COUNT)
+                    .mapToObj(number -> ShopFixture.createWrite(INDEX, number, value))
+                    .toArray(WriteRequest[]::new)))
         .containsOnly(200);
   }
 
   private void assertOtherDocuments(long value) {
     assertThat(shop.readValues(INDEX))
         .hasSize(ShopFixture.DOCUMENT_COUNT)
-        .allSatisfy((id, actual) -> assertThat(actual).as(id).isEqualTo(id.equals("id-0") ? 1 : value));
+        .allSatisfy(
+            (id, actual) -> assertThat(actual).as(id).isEqualTo(id.equals("id-0") ? 1 : value));
   }
 
   private List<Long> listServedVersions() {
@@ -187,7 +213,9 @@ final class DisputedShardScenarioTest {
   }
 
   private List<SimulatedNode> listServingNodes(ShardInfo shard) {
-    return shop.cluster.getServingNodes().stream().filter(node -> shard.getServingReplicas().contains(node.getId())).toList();
+    return shop.cluster.getServingNodes().stream()
+        .filter(node -> shard.getServingReplicas().contains(node.getId()))
+        .toList();
   }
 
   private boolean hasQuarantinedReplica(SimulatedNode node) {
@@ -199,7 +227,10 @@ final class DisputedShardScenarioTest {
   }
 
   private ShardId findOwner(PartitionId partitionId) {
-    return shop.cluster.getNewestMap().getRouting(shop.client.getIndex(INDEX).id()).findShard(partitionId);
+    return shop.cluster
+        .getNewestMap()
+        .getRouting(shop.client.getIndex(INDEX).id())
+        .findShard(partitionId);
   }
 
   private static ShardEngine getEngine(SimulatedNode node, ShardId shard) {
