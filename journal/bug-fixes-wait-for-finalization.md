@@ -44,7 +44,7 @@ A new version takes effect only at a write, on every node, and building one for 
 
 ## Changes without a feature version
 
-The 95 commits before these fixes were read for changes to messages, files, log effects and compilation. Apart from the swap above, these are ungated, and stay so:
+The 100 commits before these fixes were reviewed for changes to messages, files, log effects and compilation. Apart from the swap above, these are ungated, and stay so:
 
 | Change | Why it is safe beside 0.4.0 |
 |---|---|
