@@ -43,6 +43,8 @@ public final class DataDirectories {
           paths
               .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
               .filter(path -> !path.startsWith(directory.resolve("quarantine")))
+              // Nothing reads that file.
+              .filter(path -> !path.endsWith("deletion-reserve"))
               .collect(
                   groupingBy(
                       path -> getFileKind(directory.relativize(path)), TreeMap::new, toList()));
