@@ -51,6 +51,9 @@ final class OutboundConnection {
       CompletableFuture<R> response) {
 
     void complete(BinaryReader reader) {
+      if (reader.getRemainingBytes() > BinaryWriter.CHUNK_BYTES) {
+        reader.setChunkListener(new DecodingMeter(reader, responseReserver)::reserveGrowth);
+      }
       try {
         response.complete(Frames.decodeResponse(reader, responseCodec));
       } catch (KavraException | TransportException e) {

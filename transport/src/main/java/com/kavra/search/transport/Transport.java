@@ -33,8 +33,9 @@ public interface Transport {
    * Like {@link #send(NodeId, MessageType, Object, Duration)}, for a response that may be large.
    *
    * @param responseReserver gets the size of an encoded response of over 64 KB, on an I/O thread,
-   *     before that is allocated. If it throws a {@code KavraException}, the response is discarded,
-   *     and the future fails with it. A transport that encodes nothing does not call it.
+   *     before that is allocated, and then each further amount that decoding needs. If it throws a
+   *     {@code KavraException}, the response is discarded, and the future fails with it. A
+   *     transport that encodes nothing does not call it.
    */
   default <Q, R> CompletableFuture<R> send(
       NodeId node,

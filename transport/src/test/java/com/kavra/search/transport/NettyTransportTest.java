@@ -18,6 +18,8 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.transport.TransportException.Reason;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -31,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -146,7 +149,33 @@ final class NettyTransportTest {
     assertThat(getFailure(refused)).isSameAs(refusal);
     assertThat(small.join()).isEqualTo("a");
     assertThat(large.join()).isEqualTo(text);
-    assertThat(reservedSizes).containsExactly(text.length() + 5);
+    assertThat(reservedSizes).startsWith(text.length() + 5);
+  }
+
+  @Test
+  void stopsDecodingAResponseThatExpandsBeyondItsReservation() throws IOException {
+    AtomicInteger decodedCount = new AtomicInteger();
+    Codec<List<long[]>> expandingCodec =
+        Codec.of(
+            (writer, values) -> writer.writeList(values, (output, _) -> output.writeLong(0)),
+            reader ->
+                reader.readList(
+                    input -> {
+                      decodedCount.incrementAndGet();
+                      return new long[] {input.readLong(), 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0};
+                    }));
+    int valueCount = 500_000;
+    MessageType<String, List<long[]>> type = new MessageType<>("expand", TEXT, expandingCodec);
+    startServer(null)
+        .register(type, (_, _) -> completedFuture(Collections.nCopies(valueCount, new long[0])));
+
+    try (MemoryAccount account = new MemoryBudget(16 << 20).openAccount()) {
+      Throwable failure =
+          getFailure(startClient(null).send(SERVER, type, "", TIMEOUT, account::reserve));
+
+      assertThat(failure).hasMessageContaining("the limit for one request");
+      assertThat(decodedCount.get()).isBetween(1, valueCount / 2);
+    }
   }
 
   @Test

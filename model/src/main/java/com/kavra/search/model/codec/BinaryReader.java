@@ -25,6 +25,7 @@ public final class BinaryReader {
   private @Nullable Queue<ByteBuffer> laterChunks;
 
   private int laterChunkBytes;
+  private Runnable chunkListener = () -> {};
 
   public BinaryReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
@@ -45,6 +46,11 @@ public final class BinaryReader {
     reader.laterChunks = chunks;
     reader.laterChunkBytes = chunks.stream().mapToInt(ByteBuffer::remaining).sum();
     return reader;
+  }
+
+  /** Runs {@code listener} before each read that passes the end of a chunk. It may throw. */
+  public void setChunkListener(Runnable listener) {
+    chunkListener = listener;
   }
 
   /** Returns the next byte as a value from 0 to 255. */
@@ -156,6 +162,7 @@ public final class BinaryReader {
     Queue<ByteBuffer> chunks = requireNonNull(laterChunks);
     ByteBuffer next;
     if (position == limit && chunks.element().remaining() >= byteCount) {
+      chunkListener.run();
       next = chunks.remove();
       laterChunkBytes -= next.remaining();
     } else {
@@ -170,6 +177,7 @@ public final class BinaryReader {
   private byte[] joinChunks(int byteCount) {
     Objects.checkFromIndexSize(0, byteCount, getRemainingBytes());
     Queue<ByteBuffer> chunks = requireNonNull(laterChunks);
+    chunkListener.run();
     byte[] bytes = new byte[byteCount];
     int offset = limit - position;
     System.arraycopy(buffer, position, bytes, 0, offset);

@@ -6,13 +6,14 @@ import com.kavra.search.scheduler.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of one large reply of another node, from its first bytes until it is decoded. Each
- * method is called at most once, and the reply's future orders the two calls.
+ * The memory of one large reply of another node, from its first bytes until it is decoded. The
+ * transport calls it from one thread at a time, and the reply's future orders the release after
+ * that.
  */
 final class ReplyReservation {
   private final SubRequest request;
   private final MemoryAccount account;
-  private int reservedBytes;
+  private long reservedBytes;
   private @Nullable KavraException refusal;
 
   ReplyReservation(SubRequest request, MemoryAccount account) {
@@ -27,7 +28,7 @@ final class ReplyReservation {
     }
     try {
       account.reserve(byteCount);
-      reservedBytes = byteCount;
+      reservedBytes += byteCount;
     } catch (KavraException e) {
       refusal = e;
       throw e;
