@@ -10,12 +10,14 @@ import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,16 @@ import org.jspecify.annotations.Nullable;
  * journal/statistics-of-the-documents.md. Thread-safe.
  */
 final class ExactStatistics {
+  /**
+   * After a change of text the cache is unused for this long. Under steady writes, a search that
+   * used it would often run twice.
+   */
+  private static final long MIN_STABLE_NANOS = Duration.ofMillis(250).toNanos();
+
   private final StatisticsReads reads;
   private final CountCache cache;
   private final Supplier<ClusterMap> mapSupplier;
+  private final LongSupplier nanoClock;
   private final Map<IndexId, TextState> lastStates = new ConcurrentHashMap<>();
 
   /** Negative, because the cache also holds values of versions, whose numbers are positive. */
@@ -41,10 +50,12 @@ final class ExactStatistics {
    *
    * @param mapVersion a retirement or a recovery drops counts of changes, so those are comparable
    *     only under one map
+   * @param stableNanos the monotonic time from which counts of this state are cached
    */
-  record TextState(long number, long mapVersion, Map<ShardId, Long> textChangeCounts) {}
+  record TextState(long number, long mapVersion, Map<ShardId, Long> textChangeCounts, long stableNanos) {}
 
-  ExactStatistics(StatisticsReads reads, CountCache cache, Supplier<ClusterMap> mapSupplier) {
+  ExactStatistics(StatisticsReads reads, CountCache cache, Supplier<ClusterMap> mapSupplier, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.reads = reads;
     this.cache = cache;
     this.mapSupplier = mapSupplier;
@@ -54,7 +65,7 @@ final class ExactStatistics {
   CompletableFuture<SearchStatistics> resolveKeys(
       ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, boolean mayUseCache) {
     IndexId indexId = plan.index().id();
-    TextState state = mayUseCache ? findLastState(indexId) : null;
+    TextState state = mayUseCache ? findStableState(indexId) : null;
     long[] values = new long[keys.size()];
     Arrays.setAll(
         values,
@@ -102,7 +113,8 @@ final class ExactStatistics {
           new TextState(
               lastStateNumber.decrementAndGet(),
               mapSupplier.get().getVersion(),
-              state.textChangeCounts()));
+              state.textChangeCounts(),
+ nanoClock.getAsLong() + (lastState == null ? 0 : MIN_STABLE_NANOS)));
     }
   }
 
@@ -117,6 +129,11 @@ final class ExactStatistics {
   /** Forgets the indices that have been deleted. */
   void retainIndices(ClusterMap map) {
     lastStates.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+  }
+
+  private @Nullable TextState findStableState(IndexId indexId) {
+    TextState state = findLastState(indexId);
+    return state != null && nanoClock.getAsLong() - state.stableNanos >= 0 ? state : null;
   }
 
   private @Nullable TextState findLastState(IndexId indexId) {

@@ -24,6 +24,7 @@ final class ExactStatisticsTest {
   private final ReadCluster cluster = new ReadCluster(1);
   private final FakeSearcher searcher = new FakeSearcher();
   private final Map<ReadNode, StatisticsService> services = new LinkedHashMap<>();
+  private int repeatCount;
 
   @BeforeEach
   void startServices() {
@@ -92,6 +93,28 @@ final class ExactStatisticsTest {
     assertThat(runSearch(node)).isEqualTo(600);
   }
 
+  @ParameterizedTest(name = "{0} searches between two writes")
+  @ValueSource(ints = {1, 2, 10})
+  void noSearchRunsTwiceUnderSteadyWrites(int searchesPerWrite) {
+    ReadNode node = cluster.nodes.getLast();
+    runSearch(node);
+    for (int write = 1; write <= 50; write++) {
+      cluster.shards.getFirst().textChangeCount++;
+      searcher.tokenCount = write;
+      for (int search = 0; search < searchesPerWrite; search++) {
+        assertThat(runSearch(node)).isEqualTo(3L * write);
+      }
+    }
+    assertThat(repeatCount).isZero();
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    runSearch(node);
+    long roundCount = services.get(node).getExactRoundCount();
+    runSearch(node);
+
+    assertThat(services.get(node).getExactRoundCount()).isEqualTo(roundCount);
+  }
+
   private void movePartition(PartitionId partition, FakeShard target) {
     cluster.startMove(partition, target).forEach(Runnable::run);
     cluster.nodes.forEach(ReadNode::receiveMap);
@@ -124,8 +147,10 @@ final class ExactStatisticsTest {
                 })
             .toList();
     service.recordProgress(ReadCluster.INDEX_ID, shards);
-    return service.isSuperseded(ReadCluster.INDEX_ID, statistics, shards)
-        ? runSearch(node)
-        : statistics.values()[0];
+    if (service.isSuperseded(ReadCluster.INDEX_ID, statistics, shards)) {
+      repeatCount++;
+      return runSearch(node);
+    }
+    return statistics.values()[0];
   }
 }
