@@ -32,6 +32,13 @@ public interface Scheduler {
     return false;
   }
 
+  /**
+   * Adds {@code delta} to the number of tasks that have been admitted and will be submitted soon.
+   * {@link #shouldShedLoad()} counts them, so that it admits no search whose later reads {@link
+   * #shouldShedLoad(int)} would reject.
+   */
+  default void addPendingTasks(int delta) {}
+
   /** Returns whether the cheapest searches have just been rejected. */
   default boolean isSheddingLoad() {
     return false;

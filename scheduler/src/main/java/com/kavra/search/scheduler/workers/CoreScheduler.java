@@ -123,6 +123,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public void addPendingTasks(int delta) {
+    searchWorkers.addPendingTasks(delta);
+  }
+
+  @Override
   public boolean isSheddingLoad() {
     return searchWorkers.isSheddingLoad();
   }

@@ -42,6 +42,9 @@ final class SearchWorkers implements AutoCloseable {
   /** Little more than the I/O thread, which outranks the workers, has spent on the search. */
   private static final long MAX_UNQUEUED_COST_NANOS = 200_000;
 
+  /** Further pending tasks wait for a stalled barrier, which must not leave the workers idle. */
+  private static final int MAX_PENDING_PER_QUEUED_TASK = 2;
+
   private static final long MILLION = 1_000_000;
 
   private static final String LEVEL_OVERLOAD_REASON =
@@ -58,6 +61,7 @@ final class SearchWorkers implements AutoCloseable {
   private final Queue<TaskEntry> urgentTasks = new ConcurrentLinkedQueue<>();
 
   private final AtomicInteger urgentCount = new AtomicInteger();
+  private final AtomicInteger pendingCount = new AtomicInteger();
 
   /** The elapsed time for which a step occupies a worker, including preemption and delivery. */
   private final MovingAverage stepNanos = new MovingAverage(SLICE_NANOS / 2, 256);
@@ -123,13 +127,18 @@ final class SearchWorkers implements AutoCloseable {
     pool.wakeWorker(0);
   }
 
+  /** See {@link Scheduler#addPendingTasks}. */
+  void addPendingTasks(int delta) {
+    pendingCount.addAndGet(delta);
+  }
+
   /** See {@link Scheduler#shouldShedLoad()}. */
   boolean shouldShedLoad() {
     long nowNanos = clock.getMonotonicNanos();
     CostQueue queue = levels.getFirstQueue();
     return queue.isShedding(nowNanos)
         && queue.shouldReject(
-            urgentCount.get(), Tolerance.BURST, /* isNewProcess= */ false, nowNanos);
+            urgentCount.get() + Math.min(pendingCount.get(), MAX_PENDING_PER_QUEUED_TASK * queue.getSize()), Tolerance.BURST, /* isNewProcess= */ false, nowNanos);
   }
 
   boolean shouldShedLoad(int shape) {

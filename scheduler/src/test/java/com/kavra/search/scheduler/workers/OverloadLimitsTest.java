@@ -93,6 +93,40 @@ final class OverloadLimitsTest {
     assertThat(workers.computeP99Millis(counting) < 2).isEqualTo(isSkipExpected);
   }
 
+  @ParameterizedTest(name = "load {0}, barrier of {1} ms")
+  @CsvSource({"1.2, 3", "1.2, 8", "3, 3", "3, 8", "10, 3", "10, 8"})
+  void overloadIsRefusedBeforeTheBarrier(double load, int barrierMillis) {
+    workers.setBarrierDelay(Duration.ofMillis(barrierMillis));
+    workers.runTraffic(createLightTraffic(0.5), PHASE_DURATION);
+    List<Traffic> overload = createLightTraffic(load);
+    workers.runTraffic(overload, Duration.ofSeconds(1));
+    workers.clearResults();
+
+    workers.runTraffic(overload, PHASE_DURATION);
+
+    int completionCount = workers.countCompletions(overload);
+    assertThat(workers.getEarlyRefusalCount()).isPositive();
+    assertThat(workers.countRefusals(overload))
+        .as("the refusals after the barrier")
+        .isLessThan(completionCount / 100);
+    assertThat(completionCount * overload.getFirst().meanMillis() / (2 * PHASE_DURATION.toMillis()))
+        .as("the share of the capacity that is served")
+        .isGreaterThan(0.95);
+  }
+
+  @Test
+  void stalledBarriersDoNotProlongShedding() {
+    workers.setBarrierDelay(Duration.ofMillis(3));
+    workers.runTraffic(createLightTraffic(3), PHASE_DURATION);
+    workers.setBarrierDelay(Duration.ofMinutes(1));
+    workers.runTraffic(createLightTraffic(0.5), Duration.ofSeconds(1));
+    int refusalCount = workers.getEarlyRefusalCount();
+
+    workers.runTraffic(createLightTraffic(0.5), Duration.ofSeconds(1));
+
+    assertThat(workers.getEarlyRefusalCount()).isEqualTo(refusalCount);
+  }
+
   @Test
   @ExpectedToFail(
       value = "Refusing 38,000 requests a second takes half of two cores, mostly in the kernel",

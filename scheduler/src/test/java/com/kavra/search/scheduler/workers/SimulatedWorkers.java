@@ -7,8 +7,10 @@ import com.google.common.collect.Multiset;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToDoubleFunction;
@@ -35,6 +37,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
    */
   record Traffic(int shape, double meanMillis, double logDeviation, double cpuShare) {}
 
+  private record PendingSearch(Traffic traffic, long barrierEndNanos) {}
+
+  private final Queue<PendingSearch> pendingSearches = new ArrayDeque<>();
   private final RandomGenerator random;
   private final RandomGenerator sampler = new SplittableRandom(1);
   private final SearchWorkers workers;
@@ -49,6 +54,8 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long cpuNanos;
   private double availableCpuShare = 1;
   private long refusalNanos;
+  private long barrierNanos;
+  private int earlyRefusalCount;
   private long arrivalNanos;
   private long compilationNanos;
   private boolean isCompiling;
@@ -86,7 +93,12 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
       compilationNanos += isCompiling ? gapNanos : 0;
       runStepsUntil(arrivalNanos);
       int position = Arrays.binarySearch(cumulativeRates, random.nextDouble(totalRate));
-      submitSearch(mix.get(position < 0 ? ~position : position));
+      Traffic traffic = mix.get(position < 0 ? ~position : position);
+      if (barrierNanos == 0) {
+        submitSearch(traffic);
+      } else {
+        admitSearch(traffic);
+      }
     }
   }
 
@@ -134,6 +146,16 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   /** Takes {@code cpuTime} from a worker for each refusal, as an event loop on its core does. */
   void setRefusalCost(Duration cpuTime) {
     refusalNanos = cpuTime.toNanos();
+  }
+
+  /** Checks each search on its arrival, and again when it has waited {@code delay} for a barrier. */
+  void setBarrierDelay(Duration delay) {
+    barrierNanos = delay.toNanos();
+  }
+
+  /** Returns the number of searches that were refused before their barrier. */
+  int getEarlyRefusalCount() {
+    return earlyRefusalCount;
   }
 
   /** Starts or stops a JIT compiler that takes a quarter of the CPU. */
@@ -245,6 +267,19 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     TaskEntry evicted = expensiveQueue.addDemoted(entry, nowNanos);
     if (evicted != null) {
       evicted.rejectAsBusy("evicted");
+    }
+  }
+
+  private void admitSearch(Traffic traffic) {
+    while (!pendingSearches.isEmpty() && pendingSearches.peek().barrierEndNanos <= nowNanos) {
+      workers.addPendingTasks(-1);
+      submitSearch(pendingSearches.remove().traffic);
+    }
+    if (workers.shouldShedLoad()) {
+      earlyRefusalCount++;
+    } else {
+      workers.addPendingTasks(1);
+      pendingSearches.add(new PendingSearch(traffic, nowNanos + barrierNanos));
     }
   }
 

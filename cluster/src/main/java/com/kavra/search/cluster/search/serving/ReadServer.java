@@ -180,9 +180,13 @@ public final class ReadServer {
           for (ShardTarget target : request.targets()) {
             barriers.add(passBarrier(target, sender, planningId, request.requestId()));
           }
+          scheduler.addPendingTasks(barriers.size());
           return Futures.collectAll(barriers)
               .thenCompose(
-                  outcomes -> runPhase(read, () -> serveRead(read, request, outcomes, handler)));
+                  outcomes -> {
+                    scheduler.addPendingTasks(-barriers.size());
+                    return runPhase(read, () -> serveRead(read, request, outcomes, handler));
+                  });
         });
   }
 

@@ -41,6 +41,19 @@ class FanOutTest {
   private final ReadNode coordinator = cluster.nodes.get(6);
 
   @Test
+  void tasksArePendingUntilTheirBarriersHavePassed() {
+    cluster.nodes.forEach(node -> node.barrierDelay = Duration.ofMillis(5));
+
+    CompletableFuture<?> read = startCheckedRead(coordinator, 1);
+    cluster.simulator.runFor(Duration.ofMillis(4));
+
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.pendingTaskCount).sum()).isEqualTo(3);
+    cluster.simulator.waitFor(read);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.nodes).allMatch(node -> node.pendingTaskCount == 0);
+  }
+
+  @Test
   void visitsTheFewestNodes() {
     readAndCheck(coordinator);
 

@@ -69,6 +69,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean requiresPromptRelease;
   boolean receivesMapConfirmations = true;
   int sliceCount;
+  int pendingTaskCount;
   final Set<Integer> taskShapes = new HashSet<>();
   final Set<Object> searchKeys = new HashSet<>();
   int mapConfirmationCount;
@@ -207,6 +208,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   @Override
   public MemoryBudget getMemoryBudget() {
     return memoryBudget;
+  }
+
+  @Override
+  public void addPendingTasks(int delta) {
+    pendingTaskCount += delta;
   }
 
   @Override
