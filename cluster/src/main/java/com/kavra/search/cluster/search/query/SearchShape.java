@@ -8,6 +8,15 @@ final class SearchShape {
   private SearchShape() {}
 
   /**
+   * Like {@link #computeShape(byte[], int)}, and separates searches whose {@code
+   * statisticsKeyCount} differs by powers of two. Each scored term has a key and costs time, which
+   * {@code costClass} does not show if the terms are rare.
+   */
+  static int computeShape(byte[] json, int costClass, int statisticsKeyCount) {
+    return 31 * computeShape(json, costClass) + Integer.highestOneBit(statisticsKeyCount);
+  }
+
+  /**
    * Hashes the first keys of a valid search body, which name its query types and fields, and no
    * value but that of {@code field}. {@code costClass} separates the costly values of a template
    * from its ordinary ones. Every sub-request is hashed on an I/O thread, so this uses no parser.

@@ -26,6 +26,15 @@ class SearchShapeTest {
   }
 
   @Test
+  void separatesSearchesOfManyTermsFromThoseOfFew() {
+    byte[] json = "{\"query\":{\"match\":{\"title\":\"red\"}}}".getBytes(UTF_8);
+
+    assertThat(SearchShape.computeShape(json, 0, /* statisticsKeyCount= */ 4))
+        .isEqualTo(SearchShape.computeShape(json, 0, /* statisticsKeyCount= */ 6))
+        .isNotEqualTo(SearchShape.computeShape(json, 0, /* statisticsKeyCount= */ 14));
+  }
+
+  @Test
   void acceptsAnEmptyBody() {
     assertThat(computeShape("")).isEqualTo(computeShape("{}"));
   }
