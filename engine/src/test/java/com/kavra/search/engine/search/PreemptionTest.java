@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.column.VersionedArray;
+import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.similar.TermSelector;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
@@ -233,9 +234,6 @@ final class PreemptionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each value becomes objects, which a young collection copies while the search lasts",
-      withExceptions = AssertionError.class)
   void largeListOfTermsIsParsedIntoLittleMoreThanItsBytes() {
     byte[] body =
         "{\"query\": {\"terms\": {\"_id\": [%s]}}}"
@@ -249,6 +247,13 @@ final class PreemptionTest {
     var _ = ParsedSearch.parse(body);
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(2L * body.length);
+  }
+
+  @Test
+  void sortingOfALargeListOfTermsPolls() {
+    List<String> terms = IntStream.range(0, 10_000).mapToObj(i -> "brand-" + i).toList();
+
+    assertPolls(() -> TermPattern.Listed.fromTerms(terms), /* minPollCount= */ 10);
   }
 
   private static void assertPolls(Runnable step, int minPollCount) {

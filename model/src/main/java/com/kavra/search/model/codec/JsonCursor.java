@@ -178,14 +178,19 @@ public final class JsonCursor {
   /** Reads each element of an array; any other value is a list of one. */
   public <T extends @Nullable Object> List<T> readList(Supplier<T> elementReader) {
     List<T> elements = new ArrayList<>();
+    visitList(() -> elements.add(elementReader.get()));
+    return elements;
+  }
+
+  /** Like {@link #readList}, for an {@code elementReader} that stores the elements itself. */
+  public void visitList(Runnable elementReader) {
     if (!isArray()) {
-      elements.add(elementReader.get());
-      return elements;
+      elementReader.run();
+      return;
     }
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(elementReader.get());
+      elementReader.run();
     }
-    return elements;
   }
 
   /** Reads each element of an array, and fails on any other value. */
@@ -201,6 +206,22 @@ public final class JsonCursor {
     String text = readUncheckedString();
     RequestStrings.checkSurrogates(getFieldName(), text);
     return text;
+  }
+
+  /** Appends the result of {@link #readString} to {@code target}, usually without allocating it. */
+  public void appendString(StringBuilder target) {
+    if (getToken() != JsonToken.VALUE_STRING) {
+      target.append(readString());
+      return;
+    }
+    int startLength = target.length();
+    target.append(parser.getStringCharacters(), parser.getStringOffset(), parser.getStringLength());
+    for (int index = startLength; index < target.length(); index++) {
+      if (Character.isSurrogate(target.charAt(index))) {
+        RequestStrings.checkSurrogates(getFieldName(), parser.getString());
+        return;
+      }
+    }
   }
 
   /** Like {@link #readString}, for a caller that fails only one item on an unpaired surrogate. */

@@ -93,7 +93,7 @@ final class TermQueryParser {
         throw QueryParser.rejectSecondField("terms", field, key);
       } else {
         field = QueryParser.checkSearchable("terms", key);
-        values = checkValueCount("terms", cursor.readArray(() -> Scalar.read(cursor)));
+        values = checkValueCount("terms", PackedScalars.readScalars(cursor));
       }
     }
     return new SearchQuery.Terms(
@@ -105,7 +105,7 @@ final class TermQueryParser {
     float boost = 1;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("values")) {
-        ids = checkValueCount("ids", cursor.readList(cursor::readString));
+        ids = checkValueCount("ids", PackedStrings.readStrings(cursor, cursor::appendString));
       } else {
         boost = queryParser.readCommonOption("ids", key, boost);
       }

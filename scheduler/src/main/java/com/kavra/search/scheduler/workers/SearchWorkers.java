@@ -138,7 +138,11 @@ final class SearchWorkers implements AutoCloseable {
     CostQueue queue = levels.getFirstQueue();
     return queue.isShedding(nowNanos)
         && queue.shouldReject(
-            urgentCount.get() + Math.min(pendingCount.get(), MAX_PENDING_PER_QUEUED_TASK * queue.getSize()), Tolerance.BURST, /* isNewProcess= */ false, nowNanos);
+            urgentCount.get()
+                + Math.min(pendingCount.get(), MAX_PENDING_PER_QUEUED_TASK * queue.getSize()),
+            Tolerance.BURST,
+            /* isNewProcess= */ false,
+            nowNanos);
   }
 
   boolean shouldShedLoad(int shape) {

@@ -148,7 +148,9 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     refusalNanos = cpuTime.toNanos();
   }
 
-  /** Checks each search on its arrival, and again when it has waited {@code delay} for a barrier. */
+  /**
+   * Checks each search on its arrival, and again when it has waited {@code delay} for a barrier.
+   */
   void setBarrierDelay(Duration delay) {
     barrierNanos = delay.toNanos();
   }

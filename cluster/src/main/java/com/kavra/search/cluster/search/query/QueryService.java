@@ -219,7 +219,8 @@ public final class QueryService {
 
     @Override
     public int computeShape(QueryRequest request) {
-      return SearchShape.computeShape(request.json(), request.costClass(), request.statistics().length);
+      return SearchShape.computeShape(
+          request.json(), request.costClass(), request.statistics().length);
     }
   }
 }

@@ -52,9 +52,14 @@ final class ExactStatistics {
    *     only under one map
    * @param stableNanos the monotonic time from which counts of this state are cached
    */
-  record TextState(long number, long mapVersion, Map<ShardId, Long> textChangeCounts, long stableNanos) {}
+  record TextState(
+      long number, long mapVersion, Map<ShardId, Long> textChangeCounts, long stableNanos) {}
 
-  ExactStatistics(StatisticsReads reads, CountCache cache, Supplier<ClusterMap> mapSupplier, LongSupplier nanoClock) {
+  ExactStatistics(
+      StatisticsReads reads,
+      CountCache cache,
+      Supplier<ClusterMap> mapSupplier,
+      LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     this.reads = reads;
     this.cache = cache;
@@ -114,7 +119,7 @@ final class ExactStatistics {
               lastStateNumber.decrementAndGet(),
               mapSupplier.get().getVersion(),
               state.textChangeCounts(),
- nanoClock.getAsLong() + (lastState == null ? 0 : MIN_STABLE_NANOS)));
+              nanoClock.getAsLong() + (lastState == null ? 0 : MIN_STABLE_NANOS)));
     }
   }
 

@@ -60,7 +60,12 @@ public final class StatisticsService {
             environment.scheduler(),
             environment.executor());
     pointInTimeCounts = new PointInTimeCounts(reads);
-    exactStatistics = new ExactStatistics(reads, cache, environment.mapSource()::getMap, environment.executor()::getMonotonicNanos);
+    exactStatistics =
+        new ExactStatistics(
+            reads,
+            cache,
+            environment.mapSource()::getMap,
+            environment.executor()::getMonotonicNanos);
     environment.mapSource().addListener(exactStatistics::retainIndices);
     exchange = new VersionExchange(environment, dispatcher, reads, store);
     environment.mapSource().addListener(store::retainIndices);

@@ -7,9 +7,11 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.model.PartitionId;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.function.Predicate;
 
 /** Looks up the ids of a plan once for all leaves of a snapshot. Confined to one search. */
@@ -25,7 +27,9 @@ public final class IdResolver {
   private final IdentityHashMap<QueryPlan.InIds, Lookup> lookups = new IdentityHashMap<>(0);
 
   private static final class Lookup {
-    final List<DocumentAddress> addresses = new ArrayList<>();
+    /** The document numbers, by leaf index. */
+    final Int2ObjectMap<IntList> documentsByLeaf = new Int2ObjectOpenHashMap<>();
+
     int nextIndex;
   }
 
@@ -52,15 +56,16 @@ public final class IdResolver {
   Matcher matchIds(QueryPlan.InIds plan, LeafContext context) {
     Lookup lookup = lookups.computeIfAbsent(plan, _ -> new Lookup());
     while (lookup.nextIndex < plan.ids().size()) {
-      addAddresses(plan.ids().get(lookup.nextIndex++), partitions, lookup.addresses);
+      addDocuments(plan.ids().get(lookup.nextIndex++), partitions, lookup);
       if (lookup.nextIndex % IDS_PER_STEP == 0 && context.suspendIfExpired()) {
         return Matcher.NONE;
       }
     }
     int[] documents =
-        lookup.addresses.stream()
-            .filter(address -> address.leafIndex() == context.getLeafIndex())
-            .mapToInt(DocumentAddress::document)
+        lookup
+            .documentsByLeaf
+            .getOrDefault(context.getLeafIndex(), IntList.of())
+            .intStream()
             .sorted()
             .distinct()
             .toArray();
@@ -69,17 +74,19 @@ public final class IdResolver {
         DocumentSet.fromSortedArray(documents, documents.length, maxDocument), maxDocument);
   }
 
-  private void addAddresses(
-      String id, Predicate<PartitionId> candidates, List<DocumentAddress> addresses) {
+  private void addDocuments(String id, Predicate<PartitionId> candidates, Lookup lookup) {
     DocumentAddress address = snapshot.find(id, candidates);
     if (address == null) {
       return;
     }
-    addresses.add(address);
+    lookup
+        .documentsByLeaf
+        .computeIfAbsent(address.leafIndex(), _ -> new IntArrayList())
+        .add(address.document());
     if (findsEveryCopy) {
       PartitionId found =
           snapshot.getLeaves().get(address.leafIndex()).getPartition(address.document());
-      addAddresses(id, candidates.and(partition -> !partition.equals(found)), addresses);
+      addDocuments(id, candidates.and(partition -> !partition.equals(found)), lookup);
     }
   }
 }

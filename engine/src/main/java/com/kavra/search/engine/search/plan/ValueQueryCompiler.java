@@ -113,7 +113,7 @@ final class ValueQueryCompiler {
   }
 
   QueryPlan compileTerms(SearchQuery.Terms query) {
-    List<String> texts = query.values().stream().map(Scalar::asText).toList();
+    List<String> texts = Lists.transform(query.values(), Scalar::asText);
     if (query.field().equals(ID_FIELD)) {
       return new QueryPlan.InIds(texts);
     }

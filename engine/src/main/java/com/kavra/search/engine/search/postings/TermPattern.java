@@ -36,7 +36,7 @@ public sealed interface TermPattern
   record Listed(List<BytesRef> sortedTerms) implements TermPattern {
     /** Returns the set of {@code terms}. */
     public static Listed fromTerms(Collection<String> terms) {
-      return new Listed(terms.stream().map(BytesRef::new).sorted().distinct().toList());
+      return new Listed(PackedTerms.sortDistinct(terms));
     }
 
     @Override
@@ -51,7 +51,7 @@ public sealed interface TermPattern
 
     @Override
     public long getMemoryBytes() {
-      return sortedTerms.stream().mapToLong(term -> 48 + term.bytes.length).sum();
+      return sortedTerms.stream().mapToLong(term -> 48 + term.length).sum();
     }
   }
 
