@@ -80,6 +80,26 @@ final class ScrollPagesIT {
     assertThat(paths).hasSize(DOCUMENT_COUNT).doesNotHaveDuplicates();
   }
 
+  /** Without a seed, {@code random_score} depends on the time of the search. */
+  @Test
+  void everySearchOfAScrollHasTheTimeOfItsFirstPage() {
+    for (int id = 0; id < 100; id++) {
+      post("/sample/_doc/" + id, "{}");
+    }
+    JsonNode page =
+        post(
+            "/sample/_search?scroll=1m",
+            """
+            {"size": 5, "query": {"function_score": {"random_score": {}, "min_score": 0.5}}}""");
+    int totalCount = page.at("/hits/total/value").asInt();
+    List<String> ids = new ArrayList<>();
+    for (; !page.at("/hits/hits").isEmpty(); page = fetchNextPage(page)) {
+      page.at("/hits/hits").forEach(hit -> ids.add(hit.get("_id").asString()));
+    }
+
+    assertThat(ids).hasSizeGreaterThan(5).hasSize(totalCount).doesNotHaveDuplicates();
+  }
+
   /** A search of one id for each index would pass the window. */
   @Test
   void pageOfManyIndicesTakesItsHitsInOneSearch() {

@@ -1,5 +1,6 @@
 package com.kavra.search.model.codec;
 
+import tools.jackson.core.StreamReadFeature;
 import com.google.errorprone.annotations.FormatMethod;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -33,6 +34,15 @@ public final class JsonCursor {
   private static final JsonFactory DERIVED_FACTORY =
       FACTORY.rebuild().streamReadConstraints(Json.DERIVED_FACTORY.streamReadConstraints()).build();
 
+  /** Detecting duplicates would retain the keys of an object, whose count has no limit here. */
+  private static final JsonFactory PAGE_FACTORY =
+      DERIVED_FACTORY
+          .rebuild()
+          .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(
+              DERIVED_FACTORY.streamReadConstraints().rebuild().maxTokenCount(-1).build())
+          .build();
+
   private static final int MAX_QUOTED_LENGTH = 200;
 
   private final JsonParser parser;
@@ -60,6 +70,14 @@ public final class JsonCursor {
   /** Like {@link #parse}, with the limits of {@link Json#DERIVED_FACTORY}. */
   public static <T> T parseDerived(byte[] json, Function<JsonCursor, T> reader) {
     return parse(DERIVED_FACTORY, json, 0, json.length, reader);
+  }
+
+  /**
+   * Like {@link #parseDerived}, without a limit on tokens, for a page of many documents. {@code
+   * reader} must copy or skip them, and leave their limits to the write.
+   */
+  public static <T> T parsePage(byte[] json, Function<JsonCursor, T> reader) {
+    return parse(PAGE_FACTORY, json, 0, json.length, reader);
   }
 
   private static <T> T parse(

@@ -75,7 +75,7 @@ public record ParsedSearch(
   }
 
   /** Returns this search at the time that all searches of one request, scroll or job share. */
-  public ParsedSearch withNowMillis(long epochMillis) {
+  public ParsedSearch withNowMillis(@Nullable Long epochMillis) {
     return new ParsedSearch(
         request,
         json,

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -87,7 +88,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                     requestedTarget instanceof MoreLikeThisPhase.ExampleTarget
                         ? definition.withoutAliasFilters()
                         : definition;
-                nowMillis = definition.creationEpochMillis();
+                nowMillis = requireNonNullElse(search.nowMillis(), definition.creationEpochMillis());
                 return runPhases(scope, map);
               });
     }

@@ -260,7 +260,7 @@ final class RemoteScroll implements RemoteSource {
           connection, status, connection.redactText(new String(body, UTF_8)));
     }
     try {
-      RemotePage page = JsonCursor.parse(body, RemotePage::new);
+      RemotePage page = JsonCursor.parsePage(body, RemotePage::new);
       scrollId.set(page.scrollId);
       return page;
     } catch (KavraException e) {

@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.search;
 
+import org.jspecify.annotations.Nullable;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
@@ -33,11 +34,14 @@ final class SearchSequence {
   private final Searcher searcher;
   private IndexTarget target;
   private List<IndexMetadata> indices = List.of();
-  private long nowMillis = System.currentTimeMillis();
+
+  /** Null for the creation time of the target's point in time. */
+  private @Nullable Long nowMillis;
 
   SearchSequence(Searcher searcher, IndexTarget target) {
     this.searcher = searcher;
     this.target = target;
+    nowMillis = target.findPointInTime() == null ? System.currentTimeMillis() : null;
   }
 
   /**

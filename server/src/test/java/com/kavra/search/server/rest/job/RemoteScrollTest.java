@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.job;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -109,6 +110,22 @@ final class RemoteScrollTest {
     } else {
       assertThat(lastPage.join()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 400, 1", "2, 299000, 1", "1, 1, 99"})
+  void limitsOfADocumentDoNotApplyToItsPage(int hitCount, int valueCount, int arrayDepth) {
+    String source =
+        "{'a': %s%s%s}"
+            .formatted(
+                "[".repeat(arrayDepth),
+                String.join(",", Collections.nCopies(valueCount, "1")),
+                "]".repeat(arrayDepth));
+    addPage(
+        "1000", String.join(",", Collections.nCopies(hitCount, HIT.replace("{}", source))));
+    startSearch(UNTHROTTLED).join();
+
+    assertThat(scroll.readPage(UNTHROTTLED).join()).hasSize(hitCount);
   }
 
   @Test
