@@ -58,6 +58,72 @@ final class PartitionMoveIT {
 
   /** A changed document must fit a log entry, so no update may grow it past the limit. */
   @Test
+  void moveDoesNotIndexAFieldThatWasMappedAfterItsDocument(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(directory, 2, Map.of("replication.copy_mb_per_second", "1"))) {
+      RestClient client = cluster.getClient(0);
+      client
+          .put(
+              "/listings",
+              """
+              {"settings": {"number_of_shards": 2, "number_of_replicas": 0, "partitions_per_generation": 1},
+               "mappings": {"dynamic": false}}
+              """)
+          .requireSuccess();
+      cluster.waitUntilGreen();
+      client.put("/listings/_doc/copied", createRandomDocument(8_000_000)).requireSuccess();
+      int target = 1 - getOwner(client);
+      startThrottledMove(client, target);
+      client.put("/listings/_doc/early", "{\"color\": \"red\"}").requireSuccess();
+      client
+          .put("/listings/_mapping", "{\"properties\": {\"color\": {\"type\": \"keyword\"}}}")
+          .requireSuccess();
+      client.put("/listings/_doc/late", "{\"color\": \"red\"}").requireSuccess();
+
+      waitUntilMovesEnd(client);
+      assertThat(countRedDocuments(client)).isOne();
+
+      startThrottledMove(client, target);
+      waitUntilMovesEnd(client);
+      assertThat(getOwner(client)).isEqualTo(target);
+      assertThat(countRedDocuments(client)).isOne();
+    }
+  }
+
+  private static int getOwner(RestClient client) {
+    return client
+        .get("/_kavra/cluster")
+        .requireSuccess()
+        .at("/indices/0/generations/0/shards_by_slot/0")
+        .asInt();
+  }
+
+  /** Returns once the copy has begun. */
+  private static void startThrottledMove(RestClient client, int target) {
+    client
+        .post(
+            "/_kavra/listings/move",
+            "{\"generation\":0,\"slot\":0,\"target_shard\":%d}".formatted(target))
+        .requireSuccess();
+    await()
+        .until(
+            () ->
+                client.get("/_kavra/moves").requireSuccess().at("/moves/0/copied_bytes").asLong(0)
+                    > 0);
+  }
+
+  private static void waitUntilMovesEnd(RestClient client) {
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> client.get("/_kavra/moves").requireSuccess().get("moves").isEmpty());
+  }
+
+  private static int countRedDocuments(RestClient client) {
+    return client.get("/listings/_count?q=color:red").requireSuccess().get("count").asInt();
+  }
+
+  @Test
   void largestDocumentCanChangeDuringAMove(@TempDir Path directory) throws IOException {
     try (TestCluster cluster =
         TestCluster.start(directory, 2, Map.of("replication.copy_mb_per_second", "1"))) {
@@ -73,29 +139,16 @@ final class PartitionMoveIT {
       cluster.waitUntilGreen();
       // The throttle makes the copy of this document take several seconds.
       client.put("/listings/_doc/copied", createRandomDocument(8_000_000)).requireSuccess();
-      String ownerPath = "/indices/0/generations/0/shards_by_slot/0";
-      int source = client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt();
-      client
-          .post(
-              "/_kavra/listings/move",
-              "{\"generation\":0,\"slot\":0,\"target_shard\":%d}".formatted(1 - source))
-          .requireSuccess();
-      await()
-          .until(
-              () ->
-                  client.get("/_kavra/moves").requireSuccess().at("/moves/0/copied_bytes").asLong(0)
-                      > 0);
+      int source = getOwner(client);
+      startThrottledMove(client, 1 - source);
 
       client.put("/listings/_doc/changed", createRandomDocument(15_000_000)).requireSuccess();
 
       String addition = "{\"doc\":{\"more\":%s}}".formatted(createRandomDocument(2_000_000));
       assertThat(client.post("/listings/_update/changed", addition).status()).isEqualTo(413);
 
-      await()
-          .atMost(Duration.ofSeconds(60))
-          .until(() -> client.get("/_kavra/moves").requireSuccess().get("moves").isEmpty());
-      assertThat(client.get("/_kavra/cluster").requireSuccess().at(ownerPath).asInt())
-          .isEqualTo(1 - source);
+      waitUntilMovesEnd(client);
+      assertThat(getOwner(client)).isEqualTo(1 - source);
       assertThat(client.get("/listings/_count").requireSuccess().get("count").asInt()).isEqualTo(2);
     }
   }

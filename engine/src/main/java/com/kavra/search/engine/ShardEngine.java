@@ -236,6 +236,9 @@ public interface ShardEngine extends AutoCloseable {
   /** Returns the document or tombstone with {@code id}, or null if the partition has neither. */
   @Nullable DocumentState getDocumentState(PartitionId partition, String id);
 
+  /** Returns whether {@code id} has a value in a field that was mapped after it was analysed. */
+  boolean hasUnindexedField(PartitionId partition, String id);
+
   /**
    * Reads the sources of {@code ids} that are not in memory from the disk together, and waits for
    * them.

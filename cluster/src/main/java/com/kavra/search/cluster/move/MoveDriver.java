@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.move;
 
+import com.google.common.collect.Streams;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -353,6 +354,10 @@ final class MoveDriver {
           source.getWriterExecutor().getMonotonicNanos());
     }
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
+    if (hasUnindexedField(changes)) {
+      abortMove("a field was mapped after the write of a document that the target would analyse");
+      return;
+    }
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
     if (!isFenceQuorumApplied
         && ((isCaughtUp && wasCaughtUp)
@@ -386,7 +391,22 @@ final class MoveDriver {
       sendToTarget(command);
       return;
     }
-    LOG.warn("Aborting move {}, because the receipts of running tasks exceed one log entry", move);
+    abortMove("the receipts of running tasks exceed one log entry");
+  }
+
+  /**
+   * The target analyses changed documents under its current mapping, so the cutover would add
+   * matches without a write. The next move's export keeps them as they are indexed.
+   */
+  private boolean hasUnindexedField(ChangeBatch changes) {
+    return getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V3)
+        && Streams.stream(outgoing.getChangedIds(changes.firstSequenceNumber()))
+            .takeWhile(change -> change.getKey() < changes.endSequenceNumber())
+            .anyMatch(change -> getEngine().hasUnindexedField(move.partition(), change.getValue()));
+  }
+
+  private void abortMove(String reason) {
+    LOG.warn("Aborting move {}, because {}", move, reason);
     continueAfter(source.appendCommand(new ShardCommand.RequestAbort(move)), _ -> start());
   }
 

@@ -483,6 +483,11 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
+  public boolean hasUnindexedField(PartitionId partition, String id) {
+    return store.hasUnindexedField(partition.toOrdinal(), id);
+  }
+
+  @Override
   public @Nullable DocumentState getDocumentState(PartitionId partition, String id) {
     CurrentDocument current = store.find(DocumentKey.of(id), partition.toOrdinal());
     if (current == null) {

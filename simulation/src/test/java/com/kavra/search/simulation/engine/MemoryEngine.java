@@ -513,6 +513,11 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
+  public boolean hasUnindexedField(PartitionId partition, String id) {
+    return false;
+  }
+
+  @Override
   public LateFields getExportedLateFields(PartitionId partition) {
     return LateFields.NONE;
   }

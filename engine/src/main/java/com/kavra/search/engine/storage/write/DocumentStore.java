@@ -192,6 +192,19 @@ public final class DocumentStore {
     return hasEqualFormats ? ColumnComparison.EQUAL_LITERALS : ColumnComparison.EQUAL_VALUES;
   }
 
+  /** Like the check of an update in version 5, for a caller outside a log entry. */
+  public boolean hasUnindexedField(int partitionOrdinal, String id) {
+    CurrentDocument current = find(DocumentKey.of(id), partitionOrdinal);
+    return current != null
+        && current.isLive()
+        && mayHaveUnindexedField(current)
+        && preparer
+            .getMemory()
+            .callWithMemory(
+                current.getSourceRecordLength(),
+                () -> hasUnindexedField(current, FeatureVersion.V5));
+  }
+
   /**
    * Returns whether a live document has a value in a field that was mapped after its analysis, or
    * is yet to be. A copy of an ignored value counts, since no field shows whether it was made.
