@@ -176,7 +176,7 @@ public final class RecoveryAdmin {
     if (map.findNode(environment.getLocalNodeId()) == null) {
       return failedFuture(
           ErrorType.UNAVAILABLE.createException(
-              "this node has not joined a cluster; send the request to a node that has kept its disk"));
+              "this node has not joined a cluster, or was replaced while it was down; send the request to a member that has kept its disk"));
     }
     return environment
         .askNodes(map.getNodes(), RecoveryMessages.SURVEY, true, SURVEY_TIMEOUT)

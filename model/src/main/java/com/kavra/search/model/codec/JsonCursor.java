@@ -1,6 +1,5 @@
 package com.kavra.search.model.codec;
 
-import tools.jackson.core.StreamReadFeature;
 import com.google.errorprone.annotations.FormatMethod;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -15,6 +14,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
 

@@ -88,7 +88,8 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                     requestedTarget instanceof MoreLikeThisPhase.ExampleTarget
                         ? definition.withoutAliasFilters()
                         : definition;
-                nowMillis = requireNonNullElse(search.nowMillis(), definition.creationEpochMillis());
+                nowMillis =
+                    requireNonNullElse(search.nowMillis(), definition.creationEpochMillis());
                 return runPhases(scope, map);
               });
     }

@@ -1,6 +1,5 @@
 package com.kavra.search.server.rest.job;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -26,6 +25,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,8 +121,7 @@ final class RemoteScrollTest {
                 "[".repeat(arrayDepth),
                 String.join(",", Collections.nCopies(valueCount, "1")),
                 "]".repeat(arrayDepth));
-    addPage(
-        "1000", String.join(",", Collections.nCopies(hitCount, HIT.replace("{}", source))));
+    addPage("1000", String.join(",", Collections.nCopies(hitCount, HIT.replace("{}", source))));
     startSearch(UNTHROTTLED).join();
 
     assertThat(scroll.readPage(UNTHROTTLED).join()).hasSize(hitCount);
