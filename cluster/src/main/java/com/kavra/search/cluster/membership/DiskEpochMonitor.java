@@ -19,7 +19,6 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +67,7 @@ final class DiskEpochMonitor {
   private final SortedMap<NodeId, PeerEpoch> peerEpochs = new TreeMap<>();
 
   /** The peers that have answered or failed since this start, and whether they confirmed it. */
-  private final Map<NodeId, Boolean> confirmations = new HashMap<>();
+  private final Map<NodeId, Boolean> confirmations = new ConcurrentHashMap<>();
 
   private final Set<NodeId> peersInFlight = new HashSet<>();
   private Set<NodeId> peers = Set.of();
@@ -166,6 +166,11 @@ final class DiskEpochMonitor {
         && listPeers(group).stream()
             .allMatch(host -> host.equals(localNodeId) || confirmations.containsKey(host))
         && (hasConfirmedMajority(group.voters()) || hasConfirmedMajority(group.nextVoters()));
+  }
+
+  /** Returns whether {@code peer} has confirmed this disk since the start. Thread-safe. */
+  boolean hasConfirmed(NodeId peer) {
+    return confirmations.getOrDefault(peer, false);
   }
 
   /** A search replica may be the only running node that remembers a voter's disk. */

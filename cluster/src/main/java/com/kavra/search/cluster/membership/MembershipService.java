@@ -7,6 +7,7 @@ import com.kavra.search.cluster.membership.MembershipMessages.NodeReport;
 import com.kavra.search.cluster.membership.MembershipMessages.Poll;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
+import com.kavra.search.cluster.shard.state.ShardDirectory;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -91,6 +92,8 @@ public final class MembershipService {
             host.getDurableIndexes(),
             new EpochListener(),
             syncTimeListener);
+    host.setSoleVoterCheck(
+        new SoleVoterCheck(environment, mapExchange, host, epochMonitor, seeds)::mayLeadAlone);
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }
@@ -259,16 +262,25 @@ public final class MembershipService {
 
   /** Stops the node, so that it rejoins under a new id with an empty data directory. */
   public void discardIdentity(String reason) {
-    discardIdentity(reason, /* deletesMembership= */ false);
+    discardIdentity(reason, /* deletesMembership= */ false, List.of());
   }
 
-  private void discardIdentity(String reason, boolean deletesMembership) {
+  /** The files of {@code keptGroups} stay in the quarantine until an operator deletes them. */
+  private void discardIdentity(String reason, boolean deletesMembership, List<GroupId> keptGroups) {
     if (stopping != null) {
       return;
     }
     LOGGER.warn("Giving up the identity {} because {}", localNode.id(), reason);
     CompletableFuture.allOf(
-            stop(), FileTask.submitTask(environment, () -> directory.markInvalid(reason)))
+            stop(),
+            FileTask.submitTask(
+                environment,
+                () -> {
+                  for (GroupId groupId : keptGroups) {
+                    new ShardDirectory(directory.getGroupDirectory(groupId)).markQuarantined();
+                  }
+                  directory.markInvalid(reason);
+                }))
         .thenCompose(
             _ ->
                 deletesMembership
@@ -290,7 +302,7 @@ public final class MembershipService {
    * previous release refuses to start with such a file in its quarantine.
    */
   public void leaveEmptyCluster(String reason) {
-    discardIdentity(reason, /* deletesMembership= */ true);
+    discardIdentity(reason, /* deletesMembership= */ true, List.of());
   }
 
   private static void checkIdentityUnchanged(@Nullable NodeInfo stored, NodeInfo configured) {
@@ -315,7 +327,11 @@ public final class MembershipService {
 
     @Override
     public void onRollbackDetected(String reason) {
-      discardIdentity("its disk was rolled back: " + reason);
+      // Such a replica may have acknowledged writes that no other node has.
+      discardIdentity(
+          "its disk was rolled back: " + reason,
+          /* deletesMembership= */ false,
+          host.listShardsLedAlone());
     }
   }
 }

@@ -9,9 +9,11 @@ import com.kavra.search.replication.group.DurableIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,12 @@ public interface ReplicaHost {
    * The result is {@link LogEnd#LOST} if that replica is beyond repair.
    */
   CompletableFuture<LogEnd> fetchRecoveryPosition(NodeId voter, GroupId groupId, Duration timeout);
+
+  /** See {@code ReplicationService#setSoleVoterCheck}. */
+  void setSoleVoterCheck(Predicate<GroupId> check);
+
+  /** Returns the shards whose open replica leads without another voter. */
+  List<GroupId> listShardsLedAlone();
 
   /** See {@code ReplicationService#setPositionSource}. */
   void setPositionSource(BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> source);

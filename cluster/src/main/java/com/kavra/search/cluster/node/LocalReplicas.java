@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -202,6 +203,22 @@ final class LocalReplicas implements ReplicaHost {
   public CompletableFuture<LogEnd> fetchRecoveryPosition(
       NodeId voter, GroupId groupId, Duration timeout) {
     return RecoveryMessages.fetchLastPosition(environment.transport(), voter, groupId, timeout);
+  }
+
+  @Override
+  public void setSoleVoterCheck(Predicate<GroupId> check) {
+    replication.setSoleVoterCheck(check);
+  }
+
+  @Override
+  public List<GroupId> listShardsLedAlone() {
+    return shardService.getReplicas().stream()
+        .filter(
+            replica ->
+                replica.getGroup().getStatus().isLeader()
+                    && replica.getGroup().getStatus().voters().size() == 1)
+        .map(replica -> ShardService.toGroupId(replica.getShardId()))
+        .toList();
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class LogEvents implements LogListener {
   private final SerialExecutor executor;
   private final BooleanSupplier isNodeHealthy;
+  private final BooleanSupplier mayLeadAlone;
   private final @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource;
   private final AtomicBoolean isApplyScheduled = new AtomicBoolean();
 
@@ -36,10 +37,12 @@ final class LogEvents implements LogListener {
   LogEvents(
       SerialExecutor executor,
       BooleanSupplier isNodeHealthy,
+      BooleanSupplier mayLeadAlone,
       @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource) {
     this.positionSource = positionSource;
     this.executor = executor;
     this.isNodeHealthy = isNodeHealthy;
+    this.mayLeadAlone = mayLeadAlone;
   }
 
   /** Starts {@code openedReplica} and delivers the events so far. Called on the executor. */
@@ -91,6 +94,11 @@ final class LogEvents implements LogListener {
   @Override
   public boolean isNodeHealthy() {
     return isNodeHealthy.getAsBoolean();
+  }
+
+  @Override
+  public boolean mayLeadAlone() {
+    return mayLeadAlone.getAsBoolean();
   }
 
   @Override

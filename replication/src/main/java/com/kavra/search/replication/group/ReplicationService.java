@@ -46,6 +46,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,7 @@ public final class ReplicationService {
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
+  private volatile Predicate<GroupId> soleVoterCheck = _ -> true;
   private volatile @Nullable BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> positionSource;
 
   /** {@code uncommittedFiles} is set if the entry at the minimum index may be uncommitted. */
@@ -137,6 +139,11 @@ public final class ReplicationService {
     positionSource = source;
   }
 
+  /** Sets the implementation of {@link LogListener#mayLeadAlone}. */
+  public void setSoleVoterCheck(Predicate<GroupId> check) {
+    soleVoterCheck = check;
+  }
+
   /** See {@link LogFactory#recordExistingGroups}. */
   public void recordExistingGroups(List<GroupId> groupIds) {
     logFactory.recordExistingGroups(groupIds);
@@ -192,6 +199,7 @@ public final class ReplicationService {
               new LogEvents(
                   executor,
                   () -> isNodeHealthy,
+                  () -> soleVoterCheck.test(groupId),
                   source == null ? null : voter -> source.apply(voter, groupId));
           CompletableFuture<ReplicatedGroup<R>> result = new CompletableFuture<>();
           logFactory

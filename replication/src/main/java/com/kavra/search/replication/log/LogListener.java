@@ -40,6 +40,14 @@ public interface LogListener {
     return true;
   }
 
+  /**
+   * Returns whether a log that has no other voter may lead, although it cannot be proven current.
+   * Called for each attempt, and must not block.
+   */
+  default boolean mayLeadAlone() {
+    return true;
+  }
+
   /** Returns whether {@link #fetchLastPosition} is implemented. The result must not change. */
   default boolean canFetchLastPositions() {
     return false;

@@ -97,8 +97,10 @@ final class Candidate implements Role {
     if (!member.isMajority(grantingNodes::contains) || !member.getStore().isVoteDurable()) {
       return;
     }
+    ElectionGuard guard = member.getElectionGuard();
     if (member.getVoters().size() > 1
-        && !member.getElectionGuard().allowsCandidate(member.getLastPosition())) {
+        ? !guard.allowsCandidate(member.getLastPosition())
+        : !guard.allowsSoleVoter()) {
       return;
     }
     if (request.isPreVote()) {

@@ -38,6 +38,7 @@ final class ElectionGuard {
   private final RaftMember member;
   private final RaftContext context;
   private final VoterSurvey survey;
+  private final LogListener listener;
   private final long startNanos;
   private final AtomicReference<LogPosition> appliedPosition =
       new AtomicReference<>(LogPosition.START);
@@ -60,6 +61,7 @@ final class ElectionGuard {
   ElectionGuard(RaftMember member, LogListener listener) {
     survey = new VoterSurvey(member, listener);
     this.member = member;
+    this.listener = listener;
     context = member.getContext();
     startNanos = context.getMonotonicNanos();
   }
@@ -111,6 +113,13 @@ final class ElectionGuard {
             || answers.values().stream()
                 .filter(answer -> nowNanos - answer.expiryNanos() < 0)
                 .allMatch(answer -> position.compareTo(answer.candidatePosition()) >= 0));
+  }
+
+  /** Returns whether this member, which is the only voter in its log, may elect itself. */
+  boolean allowsSoleVoter() {
+    return member.getStore().isProvenCurrent()
+        || member.getLastPosition().index() == 0
+        || listener.mayLeadAlone();
   }
 
   /** See {@link VoterSurvey#acceptLeader}. */

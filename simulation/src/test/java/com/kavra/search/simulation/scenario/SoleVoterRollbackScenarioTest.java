@@ -1,0 +1,150 @@
+package com.kavra.search.simulation.scenario;
+
+import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.replication.simulated.SimulatedNetwork;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
+import com.kavra.search.simulation.fault.DiskImage;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A disk from when its node was the only voter starts before the voters that were added since. */
+final class SoleVoterRollbackScenarioTest {
+  private ShopFixture shop;
+  private SimulatedNode restored;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWaitsForAConfirmedMap(boolean isRebooted) {
+    startCluster(/* nodeCount= */ 3, /* replicaCount= */ 0);
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    shop.simulator.waitFor(
+        shop.client
+            .getAdmin()
+            .updateSettings(
+                "listings", Json.MAPPER.createObjectNode().put("number_of_replicas", 2)));
+
+    restoreAlone(backup, isRebooted);
+
+    assertNoWriteIsLost();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerOneNodeClusterWaitsForItsSeeds(boolean isRebooted) {
+    DiskImage backup = growOneNodeCluster();
+    restored.setSeeds(listAddresses(shop.cluster));
+
+    restoreAlone(backup, isRebooted);
+
+    assertNoWriteIsLost();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without seeds, the disk is that of a real one-node cluster",
+      withExceptions = AssertionError.class)
+  void formerOneNodeClusterWithoutSeedsLosesNoWrite() {
+    DiskImage backup = growOneNodeCluster();
+    restored.setSeeds(List.of());
+
+    restoreAlone(backup, /* isRebooted= */ true);
+
+    assertNoWriteIsLost();
+  }
+
+  @Test
+  void writesOfAnUndetectedRollbackStayInTheQuarantine() {
+    DiskImage backup = growOneNodeCluster();
+    restored.setSeeds(List.of());
+    restoreAlone(backup, /* isRebooted= */ true);
+    ShopFixture.writeAll(new NodeClient(shop.cluster, restored), ALIAS, 3);
+
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(60));
+    shop.cluster.waitUntilSettled();
+
+    assertThat(restored.getDataDirectory().resolve("quarantine")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void rebootedSoleVoterOfAnIntactDiskServes(int nodeCount) {
+    startCluster(nodeCount, /* replicaCount= */ 0);
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    shop.cluster.getNodes().forEach(node -> node.getMachine().clearSharedMemory());
+
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(5));
+
+    ShopFixture.writeAll(new NodeClient(shop.cluster, restored), ALIAS, 2);
+  }
+
+  private void startCluster(int nodeCount, int replicaCount) {
+    SimulatedCluster cluster =
+        SimulatedCluster.start(/* seed= */ 1, nodeCount, SimulationSettings.DEFAULT);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setSeeds(listAddresses(cluster));
+      node.restart();
+    }
+    cluster.getSimulator().runFor(Duration.ofSeconds(5));
+    shop = new ShopFixture(NodeClient.connectToController(cluster));
+    shop.createIndex("listings", /* shardCount= */ 1, replicaCount, ALIAS);
+    ShopFixture.writeAll(shop.client, ALIAS, 1);
+    shop.simulator.runFor(Duration.ofSeconds(35));
+    ShardInfo shard = shop.cluster.getNewestMap().getShards().iterator().next();
+    restored = shop.cluster.findLeader(shard.id()).orElseThrow();
+  }
+
+  private static List<InetSocketAddress> listAddresses(SimulatedCluster cluster) {
+    return cluster.getNodes().stream()
+        .map(SimulatedNode::getName)
+        .map(SimulatedNetwork::getAddress)
+        .toList();
+  }
+
+  private DiskImage growOneNodeCluster() {
+    startCluster(/* nodeCount= */ 1, /* replicaCount= */ 2);
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    shop.cluster.addNode();
+    shop.cluster.addNode();
+    return backup;
+  }
+
+  private void restoreAlone(DiskImage backup, boolean isRebooted) {
+    shop.simulator.runFor(Duration.ofSeconds(30));
+    shop.cluster.waitUntilSettled();
+    ShopFixture.writeAll(shop.client, ALIAS, 2);
+    shop.simulator.runFor(Duration.ofSeconds(2));
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    backup.restore();
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
+    restored.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(10));
+  }
+
+  private void assertNoWriteIsLost() {
+    assertThat(restored.getReplicas())
+        .isNotEmpty()
+        .noneMatch(replica -> replica.getGroup().getStatus().isRecovered());
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(30));
+    shop.cluster.waitUntilSettled();
+    shop.client = new NodeClient(shop.cluster, restored);
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+  }
+}
