@@ -21,6 +21,6 @@ Adding the operations to `RandomRun` was rejected: its checkers assume one index
 |---|---|---|
 | An attempt stops when the map has evicted its job | 0 | A job changed a document after its end. |
 | A restored index gets a new term | 0 | The alias repeated a `_seq_no` and term. |
-| A recovery cancels the tasks on a lost index | 13 | The alias lacked an acknowledged write. |
+| A recovery cancels the tasks on a lost index | 38 | The alias lacked an acknowledged write. |
 
-With every fix, 306 seeds showed no fault of the product. One failed because the run had removed its tombstones without a checkpoint, which it now writes.
+With network faults, 60 seeds passed. Without them and with every fix, 306 seeds showed no fault of the product. One failed because the run had removed its tombstones without a checkpoint, which it now writes.
