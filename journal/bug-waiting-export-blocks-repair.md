@@ -14,7 +14,7 @@
 - A download from the same node counts the export toward its margin of 32 MiB.
 - The export of a single partition leaves only 2 MiB above the write reserve, unless a rewrite is freeing space. That also ends the 16 failures and changes of leader before a partition over 8 MiB left a node with 64 to 96 MiB free.
 
-**Result.** Six runs of the reproduction, on five busy cores, were green after 39 to 70 s. None had a refused write, and the lowest free space was 65 MiB.
+**Result.** Seven runs of the reproduction, on four or five busy cores, were green after 39 to 71 s. None had a refused write, and the lowest free space was 65 MiB.
 
 **Cost.** A node can come within 2 MiB of refusing writes while it exports.
 

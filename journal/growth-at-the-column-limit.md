@@ -8,6 +8,7 @@ Clients update, search and add documents meanwhile, and their history is checked
 | 87 | 47 s | 29 s | **Failed:** the last move ended after 200 s, but a slow node kept health yellow | 0 of 17,280 | 0 |
 | 77 to 79 | 43 s | 29 s | 100 s | **15** of 7,140, for the column limit | 0 |
 | 64 to 78, with the fix below | 39 s | 29 s | 125 s | 0 of 8,060 | 0 |
+| 64 to 78, later code, on five busy cores | 36 s | 28 s | 96 s | 0 of 6,720 | 0 |
 
 ## A batch of moves passed the limit
 

@@ -14,7 +14,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them.
 - The copy of a checkpoint ignores running merges.
-- `FullClusterGrowthIT` has passed once. Its estimate of twice the size for an imported partition is not measured.
+- `FullClusterGrowthIT` has passed twice. Its estimate of twice the size for an imported partition is not measured.
 - Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
 
 ## Before the release
