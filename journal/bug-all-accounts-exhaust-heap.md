@@ -21,3 +21,5 @@ The case that fills the columns first, on six cores, mostly beside other tests:
 | Before | 2 | 1 | 474 |
 | After | 6 | 0 | 485 |
 | After, with 45 MB of each heap taken by an agent | 2 | 0 | 492 |
+
+The whole test, unchanged, then passed five of five runs on six idle cores, at 807c51ff.
