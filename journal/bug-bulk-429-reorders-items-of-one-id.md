@@ -33,7 +33,7 @@ timeout does not reach. Updates in place that follow a refused item of their id 
 
 ## Test
 
-`BulkRetryScenarioTest` resends the refused items of random requests, for sixteen sources of refusals, two versions and two chunk sizes.
+`BulkRetryScenarioTest` resends the refused items of random requests, for seventeen sources of refusals, two versions and two chunk sizes.
 Of the 20 cases of the first five sources, 16 failed before; the others were added after the fix. `ConnectorRequestsIT` does the same at the limit of returned sources. Two cases of `BulkOrderScenarioTest` required a 503 before a 200 of the same document, and now require 409.
 
 On three nodes of 512 MB, Flink replaced 30,000 listings with titles of 150 words and then updated their prices. Release 0.4.0 left 9,339 prices

@@ -13,6 +13,8 @@ import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.cluster.write.WriteCoordinator;
 import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -35,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -52,6 +55,7 @@ final class BulkRetryScenarioTest {
   private static final String INDEX = "shop";
   private static final String OTHER_INDEX = "other";
   private static final String ALIAS = "live";
+  private static final String SECOND_ALIAS = "feed";
   private static final int ID_COUNT = 6;
   private static final int ITEM_COUNT = 60;
   private static final int SMALL_CHUNK_BYTES = 2 << 10;
@@ -83,6 +87,8 @@ final class BulkRetryScenarioTest {
     RESTORE("is being restored"),
     /** The alias moves to another index while the request writes one id under both names. */
     ALIAS_CHANGE("ceased to denote"),
+    /** The engine refuses an item, and both of the request's aliases then move to another index. */
+    ALIAS_SWAP,
     /** The search that precedes the widening of a field has no reply, and later prevents it. */
     FAILED_WIDENING("did not finish within the timeout"),
     /** The mapping changes that keep the order of new fields take half of the timeout. */
@@ -113,6 +119,10 @@ final class BulkRetryScenarioTest {
     /** Returns false if a refusal needs more items in one chunk. */
     boolean refusesSmallChunks() {
       return this != ALIAS_CHANGE;
+    }
+
+    boolean movesAliases() {
+      return this == ALIAS_CHANGE || this == ALIAS_SWAP;
     }
 
     /** Such a run sends only idempotent items, and also resends those that get 500. */
@@ -227,13 +237,16 @@ final class BulkRetryScenarioTest {
   }
 
   private static boolean usesOtherIndex(RefusalSource source) {
-    return source == RefusalSource.RESTORE || source == RefusalSource.ALIAS_CHANGE;
+    return source == RefusalSource.RESTORE || source.movesAliases();
   }
 
   private Item generateItem(Random random, boolean usesAlias, RefusalSource refusalSource) {
     String name = usesAlias && random.nextBoolean() ? ALIAS : INDEX;
     if (refusalSource == RefusalSource.RESTORE && random.nextInt(4) == 0) {
       name = OTHER_INDEX;
+    }
+    if (refusalSource == RefusalSource.ALIAS_SWAP) {
+      name = random.nextBoolean() ? ALIAS : SECOND_ALIAS;
     }
     // Only a long alternation of names makes an item depend on the index of its alias.
     if (refusalSource == RefusalSource.ALIAS_CHANGE) {
@@ -289,12 +302,11 @@ final class BulkRetryScenarioTest {
    */
   private void checkAndApplyItem(Item item, RefusalSource source) {
     String index = item.request.index();
-    if (index.equals(ALIAS)) {
-      index =
-          source == RefusalSource.ALIAS_CHANGE
-                  && item.outcome instanceof WriteOutcome.Success success
-              ? success.index()
-              : INDEX;
+    if (source.movesAliases()) {
+      // The first index refuses every write of a swap, so only the other can give a 404 or 409.
+      index = item.outcome instanceof WriteOutcome.Success success ? success.index() : OTHER_INDEX;
+    } else if (index.equals(ALIAS)) {
+      index = INDEX;
     }
     DocumentKey key = new DocumentKey(index, item.request.id());
     boolean exists = expectedValues.containsKey(key);
@@ -334,7 +346,10 @@ final class BulkRetryScenarioTest {
       Item item = items.get(index);
       item.outcome = outcomes.get(index);
       String name = item.request.index();
-      DocumentKey key = new DocumentKey(name.equals(ALIAS) ? aliasIndex : name, item.request.id());
+      DocumentKey key =
+          new DocumentKey(
+              name.equals(ALIAS) || name.equals(SECOND_ALIAS) ? aliasIndex : name,
+              item.request.id());
       int status = item.getStatus();
       if (status == 429 || status == 503 || (status == 500 && allowsUnknownOutcome)) {
         if (status != 500) {
@@ -399,8 +414,9 @@ final class BulkRetryScenarioTest {
         yield interruptRequest(
             client,
             /* batchCount= */ 16 + bulkNumber % 3,
-            () -> startAliasMove(client, INDEX, OTHER_INDEX));
+            () -> client.getAdmin().updateAliases(listAliasMoves(INDEX, OTHER_INDEX, ALIAS)));
       }
+      case ALIAS_SWAP -> startAliasSwap(client);
       case FAILED_WIDENING -> {
         assertThat(client.executeBulk(createIndexRequest(INDEX, "integer", "{'code':1,'value':0}")))
             .containsExactly(200);
@@ -428,7 +444,13 @@ final class BulkRetryScenarioTest {
         };
       }
       case OVERLOAD -> overloadCoordinator(client);
-      case SLOW_ROUNDS, MANY_MAPPING_CHANGES -> {
+      case MANY_MAPPING_CHANGES -> {
+        // Slow batches would leave outcomes unknown at the timeout.
+        AtomicBoolean isRepaired = new AtomicBoolean();
+        delayControllerRequests(client, isRepaired);
+        yield () -> isRepaired.set(true);
+      }
+      case SLOW_ROUNDS -> {
         cluster.getNetwork().setMaxDelay(Duration.ofMillis(60));
         yield () -> cluster.getNetwork().setMaxDelay(Duration.ofMillis(1));
       }
@@ -461,20 +483,56 @@ final class BulkRetryScenarioTest {
     };
   }
 
-  private static void moveAlias(NodeClient client, String source, String target) {
-    if (client.getIndex(ALIAS).name().equals(source)) {
-      client.cluster().getSimulator().waitFor(startAliasMove(client, source, target));
+  /** Makes the first index refuse every write, and swaps both aliases while a batch is held. */
+  private Runnable startAliasSwap(NodeClient client) {
+    Simulator simulator = client.cluster().getSimulator();
+    simulator.waitFor(
+        client
+            .getAdmin()
+            .updateAliases(
+                bulkNumber == 0
+                    ? List.of(new AliasAction(AliasAction.Type.ADD, INDEX, SECOND_ALIAS))
+                    : listAliasMoves(OTHER_INDEX, INDEX, ALIAS, SECOND_ALIAS)));
+    simulator.runFor(Duration.ofSeconds(1));
+    ClusterMap map = client.cluster().getNewestMap();
+    for (ShardInfo shard : map.getShards(client.getIndex(INDEX).id())) {
+      client.cluster().getNodes().stream()
+          .flatMap(node -> Stream.ofNullable(node.findReplica(shard.id())))
+          .forEach(
+              replica ->
+                  ((MemoryEngine) replica.getStateMachine().getEngine()).setRefusalInterval(1));
     }
+    Supplier<CompletableFuture<?>> swap =
+        () ->
+            client
+                .getAdmin()
+                .updateAliases(listAliasMoves(INDEX, OTHER_INDEX, ALIAS, SECOND_ALIAS));
+    Runnable release = interruptRequest(client, /* batchCount= */ 1 + bulkNumber % 2, swap);
+    return () -> {
+      release.run();
+      if (client.getIndex(ALIAS).name().equals(INDEX)) {
+        simulator.waitFor(swap.get());
+      }
+    };
   }
 
-  private static CompletableFuture<?> startAliasMove(
-      NodeClient client, String source, String target) {
-    return client
-        .getAdmin()
-        .updateAliases(
-            List.of(
-                new AliasAction(AliasAction.Type.REMOVE, source, ALIAS),
-                new AliasAction(AliasAction.Type.ADD, target, ALIAS)));
+  private static List<AliasAction> listAliasMoves(String source, String target, String... aliases) {
+    return Stream.of(aliases)
+        .flatMap(
+            alias ->
+                Stream.of(
+                    new AliasAction(AliasAction.Type.REMOVE, source, alias),
+                    new AliasAction(AliasAction.Type.ADD, target, alias)))
+        .toList();
+  }
+
+  private static void moveAlias(NodeClient client, String source, String target) {
+    if (client.getIndex(ALIAS).name().equals(source)) {
+      client
+          .cluster()
+          .getSimulator()
+          .waitFor(client.getAdmin().updateAliases(listAliasMoves(source, target, ALIAS)));
+    }
   }
 
   /**
@@ -518,6 +576,22 @@ final class BulkRetryScenarioTest {
       simulator.runFor(Duration.ofMillis(1));
     }
     return () -> client.cluster().getNetwork().setMinDelay(Duration.ofNanos(50_000));
+  }
+
+  /** Delivers the client's requests to the controller only every 200 ms. */
+  private static void delayControllerRequests(NodeClient client, AtomicBoolean isRepaired) {
+    if (!isRepaired.get()) {
+      Runnable release = holdRequests(client, "controller.request");
+      client
+          .cluster()
+          .getSimulator()
+          .schedule(
+              Duration.ofMillis(200),
+              () -> {
+                release.run();
+                delayControllerRequests(client, isRepaired);
+              });
+    }
   }
 
   private static Runnable holdRequests(NodeClient client, String... typeNames) {
