@@ -49,6 +49,7 @@ public final class MembershipService {
   private final DiskEpochMonitor epochMonitor;
   private final ReplicaReconciler reconciler;
   private final OutboundCheck outboundCheck;
+  private final SoleVoterCheck soleVoterCheck;
 
   private final CompletableFuture<String> identityLoss = new CompletableFuture<>();
   private ClusterMap previousMap = ClusterMap.EMPTY;
@@ -92,8 +93,8 @@ public final class MembershipService {
             host.getDurableIndexes(),
             new EpochListener(),
             syncTimeListener);
-    host.setSoleVoterCheck(
-        new SoleVoterCheck(environment, mapExchange, host, epochMonitor, seeds)::mayLeadAlone);
+    soleVoterCheck = new SoleVoterCheck(environment, mapExchange, host, epochMonitor, seeds);
+    host.setSoleVoterCheck(soleVoterCheck::mayLeadAlone);
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
   }
@@ -164,6 +165,11 @@ public final class MembershipService {
         .fetchFromPeer(peer)
         .thenComposeAsync(_ -> reconciler.storeNewestMap(), environment.executor())
         .thenApply(_ -> true);
+  }
+
+  /** Records that this process takes part in a recovery, whose lost nodes may be its seeds. */
+  public void recordRecovery() {
+    soleVoterCheck.skipSeeds();
   }
 
   /** Deletes a replica that the local map does not list, while no metadata group exists. */

@@ -53,8 +53,7 @@ final class SoleVoterCheck {
   /** Does not block. After a false result, it requests what is missing for the next call. */
   boolean mayLeadAlone(GroupId groupId) {
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
-      // The seeds of a recovery's survivor may be lost for good.
-      if (!pendingSeeds.isEmpty() && environment.transport().getExpelledNodes().isEmpty()) {
+      if (!pendingSeeds.isEmpty()) {
         environment.executor().execute(this::askPendingSeeds);
         return false;
       }
@@ -71,6 +70,11 @@ final class SoleVoterCheck {
                     voter.equals(localNodeId)
                         || environment.transport().isExpelled(voter)
                         || epochMonitor.hasConfirmed(voter));
+  }
+
+  /** Ends the wait for the seeds, because an operator has confirmed a recovery without them. */
+  void skipSeeds() {
+    pendingSeeds.clear();
   }
 
   private void confirmMap() {

@@ -251,6 +251,7 @@ public record RecoveryParticipant(
 
   private CompletableFuture<Boolean> expelNodes(NodeId sender, MapChange.ExpelNodes expulsion) {
     environment.transport().expelNodes(expulsion.nodeIds());
+    membership.recordRecovery();
     return CompletableFuture.runAsync(
             () -> directory.writeExpelledNodes(environment.transport().getExpelledNodes()),
             environment.fileExecutor())

@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The smallest majority acknowledges writes. A minority of the disks, all within that majority, is
@@ -59,6 +61,40 @@ final class DiskMinorityScenarioTest {
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
         .containsOnly(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no running node knows that the emptied voter had left the group",
+      withExceptions = AssertionError.class)
+  void diskFromBeforeAChangeOfVotersDoesNotLeadTheFormerVoters() throws IOException {
+    ShopFixture shop = startCluster(/* voterCount= */ 3);
+    List<SimulatedNode> formerVoters = List.copyOf(shop.cluster.getNodes());
+    SimulatedNode restored = formerVoters.get(0);
+    SimulatedNode emptied = formerVoters.get(1);
+    SimulatedNode outdated = formerVoters.get(2);
+    shop.client = new NodeClient(shop.cluster, restored);
+    outdated.crash();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    shop.cluster.addNode();
+    shop.cluster.addNode();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    shop.simulator.waitFor(
+        shop.client.getAdmin().drainNodes(List.of(emptied.getName(), outdated.getName())));
+    shop.simulator.runFor(Duration.ofSeconds(60));
+    checkState(emptied.getReplicas().isEmpty(), "the drain has not ended");
+    ShopFixture.writeAll(shop.client, ALIAS, 2);
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    backup.restore();
+    DurableFiles.deleteRecursively(emptied.getDataDirectory().resolve("member"));
+
+    formerVoters.forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(outdated.getReplicas())
+        .as("replicas that serve without the writes")
+        .noneMatch(replica -> replica.getGroup().getStatus().isRecovered());
   }
 
   @Test

@@ -64,6 +64,26 @@ final class SoleVoterRollbackScenarioTest {
   }
 
   @Test
+  void copyOfTheSurvivorOfARecoveryWaitsForItsSeeds() {
+    startCluster(/* nodeCount= */ 3, /* replicaCount= */ 2);
+    List<SimulatedNode> peers =
+        shop.cluster.getNodes().stream().filter(node -> !node.equals(restored)).toList();
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    restored.getMachine().clearSharedMemory();
+    restored.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(10));
+    shop.client = new NodeClient(shop.cluster, restored);
+    shop.client.runRecovery();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(restored.getDataDirectory());
+    peers.forEach(SimulatedNode::ensureRunning);
+
+    restoreAlone(backup, /* isRebooted= */ true);
+
+    assertNoWriteIsLost();
+  }
+
+  @Test
   void writesOfAnUndetectedRollbackStayInTheQuarantine() {
     DiskImage backup = growOneNodeCluster();
     restored.setSeeds(List.of());
