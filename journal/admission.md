@@ -250,6 +250,50 @@ Those include the lag of a generator on 2 cores, whose p99 was 14 to 170 ms, so 
 
 Beside 2% scans, three nodes had a simple p99 of 44, 39 and 38 ms. A scan of 1M listings takes only about 5 ms, so scans of a large shard remain unmeasured.
 
+## Refusing before the work
+
+[The bug](bug-searches-refused-after-counting.md) has the causes. Three nodes of 2 cores held 1M listings. A throwaway build switched between the variants every 8 s, since the host's other 22 cores ran builds and tests.
+The answered rate followed the host and the merges, from 4,400 to 9,600 a second, and shows no difference between the variants. Late refusals are sub-requests that no worker completed.
+
+| Variant | p99 at 7,000 a second, ms | At 9,000 | At 12,000 | Late refusals a second | Searches that ran twice, at 7,000 |
+|---|---|---|---|---|---|
+| Unchanged | 49 | 99, 86 | 84, 78 | 440 to 2,470 | 4 to 5% |
+| No cached counts after a change of text | 24; 97 while still compiling | 119, 99, 86 | 83, 86 | 180 to 2,380 | 0 |
+| **Also, the first check counts the reads at their barriers** | | 75, 81 | 61, 73 | 60 to 80; up to 520 while switching | |
+| Instead, the later checks tolerate 35 ms | | 101, 118 | 75, 74 | 25 to 120 | |
+
+The last variant lengthens the queue of every search. The first check sees only the cheapest level, so a costlier shape is still refused after its counting round: its cost class needs the counts.
+
+### Three runs of one build
+
+One node of 2 cores had 1M listings, with descriptions at 10%, and a generator on 3 cores. A second such node ran the floods and the indexing lag at the same time, and the host was busy as above.
+The peak of 4,000 is that of the earlier runs. In the minute after the load this node answered only 3,100 to 3,900 a second, and later up to 6,100. [The manual](../docs/reference/performance.md#overload) has the figures and the command.
+
+A flood is a closed loop of clients for 7 s, which wait 50 ms after a 429. Beside it, 300 searches a second ask for all of the first 1 to 3 words of a title.
+
+| Case | Outcome |
+|---|---|
+| 1.2, 1.5 and 3 times the peak | Every limit was met in every run. An earlier run of 6 s answered 0.34 of the peak at 3 times, while a profiler was being attached, and needed 4 s to recover from 1.2 times. |
+| 60,000 ids or keywords | [Fixed](bug-long-term-lists-pause-node.md). The one miss, 93 ms, was the process's first flood of keywords. |
+| 12 common words in the simple template | [Fixed](bug-long-queries-shed-short-ones.md). A flood that also has as many terms remains open. |
+| 2% scans | The third run missed. Its generator lagged by 12 ms at p99, against 1 to 2 ms in the others, so the host probably stalled. It was not repeated. |
+| Phrases of 20 terms with a slop of 50, over 800 texts of 2,000 tokens with two distinct words | Missed, and not profiled. Four further runs had a p99 of 57, 35, 41 and 32 ms with 4 refusals in all. The code before these fixes, at the same time, had 61, 57, 197 and 85 ms with 6. |
+| Ten times the peak | Missed in two runs. Three more of 5 s answered 0.41 to 0.96 of the peak. |
+| Indexing lag | Missed in every run, after the resumption. |
+
+**At ten times the peak,** the event loops had 57% of the samples and the workers 33%. Sending a prepared 429 took 21%, receiving 5% and polling 2%. Of all samples, 17% were the loopback's
+delivery to the generator. The admission check itself took under 1%, so little Java code is left to remove. An overload cycle of 12 ms in place of 5 answered 0.78, 0.09 and 0.57 of the peak, at a p99 of 717, 1,106 and 85 ms.
+
+**While indexing is paused,** the node uses 1.3 of its 2 cores. In the first 3 s after the resumption, flushes take up to 0.7 and the compiler 0.2, so the workers stay at 0.53 and refuse 15 to 20% of the searches.
+Several frozen chunks make a flush urgent, and an urgent flush does not sleep. Three attempts failed, in one run each:
+
+| Attempt | p99 of the 5 s after the resumption, ms | Other effects |
+|---|---|---|
+| None | 74 | |
+| Maintenance sleeps twice as long, which is the share of the expected-failure test | 64 | |
+| Urgent flushes and merges sleep too | 70 | The host stalled in this run and the next, and other windows had up to 1,679 and 134 ms |
+| Both | 59 | On three saturated nodes with full descriptions, the refused writes rose from 11 to 24% |
+
 ## Open
 
 - The re-import leaves 1.2 of 6 cores idle. A rule between the two above may hold.

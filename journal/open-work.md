@@ -59,7 +59,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Overload and health
 
-- **P4 is missed** [at ten times the peak, beside large requests and while indexing catches up](admission.md#refusing-in-time). Three nodes need a load generator with more than 2 cores, and nodes with more than 2 cores were not measured.
+- **P4 is missed** [at ten times the peak, beside very costly sloppy phrases and while indexing catches up](admission.md#three-runs-of-one-build). Those runs shared their host with builds and tests, and need a repeat on an idle one. The sloppy phrases have no test and no profile.
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
 - A sale's bursts, at 120% of the peak, refuse 2 to 13% of one node's searches. A flood of a costly shape still runs its counting rounds before it is refused.
 - Untried: 2% scans on a large shard, and a flood of single documents of up to 1 MB, which are ordinary writes.

@@ -24,7 +24,7 @@ in fields of at least 100,000 documents. For a term in most documents it rounds 
 most 0.4%, a weight by about 1.1%, and a term's score by under 2% (`CountRoundingTest`). The difference from a freshly loaded index is 0.
 
 The cache never decides a value. It is valid for one map version and one count of text changes for each shard, and a search that reads
-another state runs again. Counts enter it only if the previous search saw the same state, so under steady writes no search runs twice.
+another state runs again. It is unused for 250 ms after a change of text, so under steady writes [no search runs twice](bug-searches-refused-after-counting.md).
 
 The code of versions remains for clusters that are not finalized, whose older nodes need it.
 

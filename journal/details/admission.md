@@ -18,8 +18,8 @@ which about triples the simple p99 on shared cores. `scheduler.workers` sets the
 
 ## Order
 
-A node measures the mean CPU time of each *shape*: searches of one index whose bodies differ only in values other than a `field`, and whose
-estimated costs are within a factor of four. That selects one of seven *cost levels*: under 0.6 ms, under 1.2 ms, and so on.
+A node measures the mean CPU time of each *shape*: searches of one index whose bodies differ only in values other than a `field`, whose
+estimated costs are within a factor of four, and whose numbers of scored terms are within a factor of about two. That selects one of seven *cost levels*: under 0.6 ms, under 1.2 ms, and so on.
 An unmeasured shape counts as 2 ms or, after eight new shapes in a row, as their mean if that is more. How frequent a shape is has no effect.
 
 1. Workers run the oldest task for 2 ms. A task counts as younger by the CPU time that it has used. A search's later phases go first, and so does its counting round if that averages under 0.2 ms.
@@ -46,7 +46,8 @@ Reads then tolerate 10 s in place of 1 s, and a delay over 1 s for 2.5 s unless 
 | The pending writes of a class | 250 ms | 128 requests | Its writes, [beyond eight that wait](partitions.md#writes) |
 
 While the cheapest level or the sockets are overloaded, ordinary writes keep 1.5 times their usual rate, or 256 KB a second for each core.
-While the cheapest level is overloaded, an event loop polls at most every 5 ms. Beyond 128 connections for each loop, a node uses one loop for each core in place of one for two, up to 16.
+While the cheapest level is overloaded, a search is also checked on its HTTP head. That check adds the reads that wait for a barrier, up to twice the queue's length, and the tasks that go first.
+An event loop then polls at most every 5 ms. Beyond 128 connections for each loop, a node uses one loop for each core in place of one for two, up to 16.
 
 | Fixed bound, then 429 | Limit |
 |---|---|

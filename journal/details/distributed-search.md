@@ -122,7 +122,7 @@ of `_id`.
 
 A scored search counts its terms in an extra round (`ExactStatistics`), and `CountRounding` rounds the counts of large fields.
 A coordinator caches counts for the text change counts and the map version that its last search saw. Every reply carries the
-shards' change counts, so a search that used the cache and read another state runs again. Updates of numbers, dates and booleans keep the cache.
+shards' change counts, so a search that used the cache and read another state runs again. So the cache is unused for 250 ms after a change. Updates of numbers, dates and booleans keep the cache.
 [The journal](../statistics-of-the-documents.md) has the reasons and the cost.
 
 Until feature version 5 is finalized, nodes use the [versions](../statistics.md) of release 0.4.0, which lag behind writes.
