@@ -72,6 +72,7 @@ public final class ControllerClient implements ClusterAdmin {
   /** How long replicas that a full disk has stopped may take to open and elect a leader. */
   private static final Duration REOPENING_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration TAKEOVER_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final NodeEnvironment environment;
@@ -529,10 +530,14 @@ public final class ControllerClient implements ClusterAdmin {
               ? ATTEMPT_TIMEOUT
               : Comparators.max(ATTEMPT_TIMEOUT, remainingTime);
       delayReason = "the controller has not confirmed it, and it may still take effect";
-      sendAttempt(
-              node,
-              createEnvelope(map, timeUntilDeadline),
-              Comparators.min(timeout, requireNonNullElse(timeUntilDeadline, timeout)))
+      CompletableFuture<ControllerReply> attempt =
+          sendAttempt(
+                  node,
+                  createEnvelope(map, timeUntilDeadline),
+                  Comparators.min(timeout, requireNonNullElse(timeUntilDeadline, timeout)))
+              .copy();
+      endAttemptAfterTakeover(attempt, node, hint == null ? null : map.getMetadataGroup().leader());
+      attempt
           .whenCompleteAsync(
               (reply, failure) ->
                   AsyncSteps.runStep(
@@ -548,6 +553,30 @@ public final class ControllerClient implements ClusterAdmin {
                         handleReply(node, reply, failure);
                       }),
               executor);
+    }
+
+    /**
+     * A paused node neither answers nor closes its connection. {@code formerLeader} is the map's
+     * leader when {@code node} was named as the controller, so it proves no takeover.
+     */
+    void endAttemptAfterTakeover(
+        CompletableFuture<ControllerReply> attempt, NodeId node, @Nullable NodeId formerLeader) {
+      SerialExecutor.ScheduledTask check =
+          executor.schedule(
+              TAKEOVER_CHECK_INTERVAL,
+              () -> {
+                NodeId leader = mapSource.getMap().getMetadataGroup().leader();
+                if (leader == null || leader.equals(node) || leader.equals(formerLeader)) {
+                  endAttemptAfterTakeover(attempt, node, formerLeader);
+                } else {
+                  attempt.completeExceptionally(
+                      new TransportException(
+                          TransportException.Reason.TIMEOUT,
+                          "no reply from node %s, and node %s is the controller"
+                              .formatted(node, leader)));
+                }
+              });
+      attempt.whenComplete((_, _) -> check.cancel());
     }
 
     ControllerService.Envelope createEnvelope(ClusterMap map, @Nullable Duration timeout) {

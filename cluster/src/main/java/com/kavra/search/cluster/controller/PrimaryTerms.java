@@ -22,7 +22,19 @@ import java.util.stream.Stream;
  * version 5.
  */
 final class PrimaryTerms {
+  /** Far below the operation ids that a recovery skips. */
+  private static final int MAX_CLUSTER_OFFSET = 1 << 20;
+
   private PrimaryTerms() {}
+
+  /**
+   * Returns the lowest operation id for the change that opens the restored {@code index}. It exceeds
+   * the stored term by an offset from the random cluster id, since the snapshot's cluster and each
+   * one that restores it count their operations separately.
+   */
+  static long computeMinRestoreId(ClusterMap map, IndexMetadata index) {
+    return index.predecessorCount() + 1 + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET);
+  }
 
   /**
    * The definitions of one change.

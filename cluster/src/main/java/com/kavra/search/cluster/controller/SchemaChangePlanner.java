@@ -349,10 +349,9 @@ final class SchemaChangePlanner {
     if (updatedIndices.isEmpty() && deletedIndices.isEmpty()) {
       return Optional.empty();
     }
-    // Later operation ids must also exceed the terms that a snapshot of another cluster brings.
     long firstOperationId =
         updatedIndices.values().stream()
-            .mapToLong(index -> opensRestore ? index.predecessorCount() + 1 : 0)
+            .mapToLong(index -> opensRestore ? PrimaryTerms.computeMinRestoreId(map, index) : 0)
             .reduce(map.getNextOperationId(), Math::max);
     PrimaryTerms.Assignment assignment =
         PrimaryTerms.assignTerms(map, updatedIndices.values(), deletedIndices, firstOperationId);

@@ -39,6 +39,18 @@ final class ControllerRequestScenarioTest {
   }
 
   @Test
+  void changeThatMeetsAPausedControllerGoesToItsSuccessor() {
+    client.createIndex(INDEX, ONE_PARTITION, "{}");
+    cluster.waitUntilSettled();
+    controller.node().getProcess().pause();
+
+    CompletableFuture<?> change =
+        client.getAdmin().updateSettings(INDEX, parseJson("{'max_result_window': 20000}"));
+
+    assertThat(client.awaitStatus(change)).isEqualTo(200);
+  }
+
+  @Test
   void pendingStatusRequestsDoNotRefuseAChange() {
     for (int i = 0; i < 3000; i++) {
       var _ = controller.getAdmin().fetchStatus();

@@ -58,6 +58,17 @@ final class PrimaryTermScenarioTest {
   }
 
   @Test
+  void clustersWithEqualHistoriesRestoreAnIndexWithDifferentTerms() {
+    for (long seed = 1; seed <= 3; seed++) {
+      startCluster(seed);
+      shop.deleteIndex("first");
+      shop.restoreSnapshot(snapshot, "first");
+
+      assertThat(terms.add(writeDocument(ALIAS))).as("a new term with seed %d", seed).isTrue();
+    }
+  }
+
+  @Test
   void restoreWithoutAliasesChangesTheTermOfANameThatHadAnIndex() {
     startCluster(/* seed= */ 1);
     shop.createIndex("plain", /* shardCount= */ 1, /* replicaCount= */ 0);
