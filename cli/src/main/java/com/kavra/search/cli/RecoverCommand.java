@@ -78,6 +78,11 @@ final class RecoverCommand implements Callable<Integer> {
           group.get("survivors"),
           group.get("loss").asString());
     }
+    if (plan.has("remaining_nodes")) {
+      System.out.printf(
+          "These nodes remain: %s%n  If a running node with its disk is missing, run the command against that node instead.%n",
+          plan.get("remaining_nodes"));
+    }
     if (plan.has("warning")) {
       System.out.printf(
           "These nodes do not answer, and will be expelled: %s%n  %s%n",

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.membership;
 
+import java.util.Queue;
+import com.google.common.collect.EvictingQueue;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -27,12 +29,14 @@ final class ClusterJoiner {
   private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
   private static final int ATTEMPTS_PER_WARNING = 30;
+  private static final int MAX_FORMER_MEMBER_COUNT = 16;
 
   private final NodeEnvironment environment;
   private final LocalClusterMap localMap;
   private final NodeInfo localNode;
   private final List<NodeId> formerIds;
   private final List<InetSocketAddress> seeds;
+  private final Queue<InetSocketAddress> formerMembers = EvictingQueue.create(MAX_FORMER_MEMBER_COUNT);
   private boolean joining;
   private boolean stopped;
   private int attemptCount;
@@ -57,6 +61,11 @@ final class ClusterJoiner {
       attemptCount = 0;
       sendRequest();
     }
+  }
+
+  /** A removed node that returns with its disk must learn of that before it runs a recovery. */
+  void addFormerMember(NodeInfo node) {
+    formerMembers.add(node.getTransportAddress());
   }
 
   void stop() {
@@ -106,6 +115,7 @@ final class ClusterJoiner {
         .forEach(host -> contacts.add(map.getNode(host).getTransportAddress()));
     contacts.addAll(seeds);
     map.getNodes().forEach(node -> contacts.add(node.getTransportAddress()));
+    contacts.addAll(formerMembers);
     if (map.getVersion() == 0) {
       contacts.remove(localNode.getTransportAddress());
     }

@@ -248,7 +248,11 @@ public final class MembershipService {
         .forEach(node -> environment.transport().setAddress(node.id(), node.getTransportAddress()));
     oldMap.getNodes().stream()
         .filter(node -> newMap.findNode(node.id()) == null)
-        .forEach(node -> environment.transport().removeAddress(node.id()));
+        .forEach(
+            node -> {
+              environment.transport().removeAddress(node.id());
+              joiner.addFormerMember(node);
+            });
   }
 
   /** The controller removes a superseded member only when every one of its replicas is replaced. */

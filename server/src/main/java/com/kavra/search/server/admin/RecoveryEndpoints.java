@@ -1,5 +1,6 @@
 package com.kavra.search.server.admin;
 
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.model.NodeId;
@@ -47,6 +48,12 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
       return json;
     }
     map.getSortedNodeNames(plan.expelledNodes()).forEach(json.putArray("expelled_nodes")::add);
+    map.getSortedNodeNames(
+            map.getNodes().stream()
+                .map(NodeInfo::id)
+                .filter(nodeId -> !plan.expelledNodes().contains(nodeId))
+                .toList())
+        .forEach(json.putArray("remaining_nodes")::add);
     for (RecoveryPlan.LostGroup group : plan.groups()) {
       ShardInfo shard = group.shard();
       ObjectNode entry =

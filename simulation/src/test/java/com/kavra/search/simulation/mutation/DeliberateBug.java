@@ -40,9 +40,9 @@ enum DeliberateBug {
   RECLAIM_WITHOUT_THE_TARGETS_ABORT(
       new Edit(
           "cluster.move.MoveDriver",
-          "smallBacklogCount = 0; sendToTarget(",
+          "sendToTarget(new ShardCommand.InspectImport(",
           "if (outgoing.isAbortRequested()) { finishMove(new ShardCommand.Reclaim(move)); return; }"
-              + " sendToTarget(")),
+              + " sendToTarget(new ShardCommand.InspectImport(")),
   FORGET_THE_SEAL_IN_A_MOVE(
       new Edit(
           "cluster.shard.state.MoveApplier", ".withNextGeneration(request.nextGeneration())", "")),

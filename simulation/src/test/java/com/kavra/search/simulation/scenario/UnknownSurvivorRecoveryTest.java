@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
@@ -22,6 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class UnknownSurvivorRecoveryTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
   private static final int DOCUMENT_COUNT = 40;
+
+  /** How one of the two nodes knows the address of the other. */
+  private enum Contact {
+    SEED_OF_THE_NEW_NODE,
+    SEED_OF_THE_RETURNED_NODE,
+    EARLIER_MAP
+  }
 
   private final long seed;
   private SimulatedCluster cluster;
@@ -52,12 +60,15 @@ final class UnknownSurvivorRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacedNodeDoesNotRecoverFromItsOutdatedCopies(boolean isNewNodeTheSeed) {
+  @EnumSource
+  void replacedNodeDoesNotRecoverFromItsOutdatedCopies(Contact contact) {
+    if (contact != Contact.SEED_OF_THE_NEW_NODE) {
+      newNode.setSeeds(List.of(SimulatedNetwork.getAddress("node-0")));
+      newNode.restart();
+    }
     replaceReturnedNode();
-    if (isNewNodeTheSeed) {
+    if (contact == Contact.SEED_OF_THE_RETURNED_NODE) {
       returnedNode.setSeeds(List.of(SimulatedNetwork.getAddress(newNode.getName())));
-      newNode.setSeeds(List.of());
       newNode.restart();
     }
     loseOtherNodes();
