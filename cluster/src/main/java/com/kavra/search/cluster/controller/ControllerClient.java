@@ -537,22 +537,19 @@ public final class ControllerClient implements ClusterAdmin {
                   Comparators.min(timeout, requireNonNullElse(timeUntilDeadline, timeout)))
               .copy();
       endAttemptAfterTakeover(attempt, node, hint == null ? null : map.getMetadataGroup().leader());
-      attempt
-          .whenCompleteAsync(
-              (reply, failure) ->
-                  AsyncSteps.runStep(
-                      result,
-                      () -> {
-                        if (ControllerRequest.hasDefinition(request)) {
-                          NodeId leader = mapSource.getMap().getMetadataGroup().leader();
-                          silencedControllers.recordOutcome(
-                              node,
-                              /* isController= */ hint != null || node.equals(leader),
-                              failure);
-                        }
-                        handleReply(node, reply, failure);
-                      }),
-              executor);
+      attempt.whenCompleteAsync(
+          (reply, failure) ->
+              AsyncSteps.runStep(
+                  result,
+                  () -> {
+                    if (ControllerRequest.hasDefinition(request)) {
+                      NodeId leader = mapSource.getMap().getMetadataGroup().leader();
+                      silencedControllers.recordOutcome(
+                          node, /* isController= */ hint != null || node.equals(leader), failure);
+                    }
+                    handleReply(node, reply, failure);
+                  }),
+          executor);
     }
 
     /**

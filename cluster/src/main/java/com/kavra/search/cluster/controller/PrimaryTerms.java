@@ -28,9 +28,9 @@ final class PrimaryTerms {
   private PrimaryTerms() {}
 
   /**
-   * Returns the lowest operation id for the change that opens the restored {@code index}. It exceeds
-   * the stored term by an offset from the random cluster id, since the snapshot's cluster and each
-   * one that restores it count their operations separately.
+   * Returns the lowest operation id for the change that opens the restored {@code index}. It
+   * exceeds the stored term by an offset from the random cluster id, since the snapshot's cluster
+   * and each one that restores it count their operations separately.
    */
   static long computeMinRestoreId(ClusterMap map, IndexMetadata index) {
     return index.predecessorCount() + 1 + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET);

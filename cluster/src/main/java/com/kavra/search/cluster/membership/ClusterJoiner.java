@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.membership;
 
-import java.util.Queue;
 import com.google.common.collect.EvictingQueue;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.membership.MembershipMessages.JoinRequest;
@@ -14,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,8 @@ final class ClusterJoiner {
   private final NodeInfo localNode;
   private final List<NodeId> formerIds;
   private final List<InetSocketAddress> seeds;
-  private final Queue<InetSocketAddress> formerMembers = EvictingQueue.create(MAX_FORMER_MEMBER_COUNT);
+  private final Queue<InetSocketAddress> formerMembers =
+      EvictingQueue.create(MAX_FORMER_MEMBER_COUNT);
   private boolean joining;
   private boolean stopped;
   private int attemptCount;

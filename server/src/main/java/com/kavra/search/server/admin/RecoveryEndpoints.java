@@ -1,10 +1,10 @@
 package com.kavra.search.server.admin;
 
-import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryPlan;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.server.http.RestRequest;

@@ -1,6 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery does not discard a survivor that joined while the recovering node was down. */
@@ -25,7 +25,7 @@ final class UnknownSurvivorRecoveryTest {
   private static final int DOCUMENT_COUNT = 40;
 
   /** How one of the two nodes knows the address of the other. */
-  private enum Contact {
+  enum Contact {
     SEED_OF_THE_NEW_NODE,
     SEED_OF_THE_RETURNED_NODE,
     EARLIER_MAP

@@ -3,32 +3,37 @@ package com.kavra.search.cluster.search.fanout;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of one large reply of another node, from its first bytes until it is decoded. The
- * transport calls it from one thread at a time, and the reply's future orders the release after
- * that.
+ * The memory of one large reply of another node, from its first bytes until it is decoded.
+ * Thread-safe.
+ *
+ * <p>It has an account of its own, so that a hedged reply cannot give a read that fits a final 413.
  */
 final class ReplyReservation {
   private final SubRequest request;
-  private final MemoryAccount account;
-  private long reservedBytes;
+  private final MemoryBudget budget;
+  private @Nullable MemoryAccount account;
+  private boolean isReleased;
   private @Nullable KavraException refusal;
 
-  ReplyReservation(SubRequest request, MemoryAccount account) {
+  ReplyReservation(SubRequest request, MemoryAccount readAccount) {
     this.request = request;
-    this.account = account;
+    budget = readAccount.getBudget();
   }
 
   /** Throws if the reply must be discarded, because it is abandoned or exceeds a memory limit. */
-  void reserveBytes(int byteCount) {
-    if (!request.isInFlight()) {
+  synchronized void reserveBytes(int byteCount) {
+    if (isReleased || !request.isInFlight()) {
       throw new KavraException(ErrorType.UNAVAILABLE, "the sub-request was abandoned");
+    }
+    if (account == null) {
+      account = budget.openAccount();
     }
     try {
       account.reserve(byteCount);
-      reservedBytes += byteCount;
     } catch (KavraException e) {
       refusal = e;
       throw e;
@@ -36,9 +41,10 @@ final class ReplyReservation {
   }
 
   /** A refusal fails the read: the limit is the coordinator's, so no other replica would help. */
-  void releaseOrThrowRefusal() {
-    if (reservedBytes > 0) {
-      account.release(reservedBytes);
+  synchronized void releaseOrThrowRefusal() {
+    isReleased = true;
+    if (account != null) {
+      account.close();
     }
     if (refusal != null && request.isInFlight()) {
       throw refusal;

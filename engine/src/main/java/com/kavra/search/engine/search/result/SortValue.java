@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 
@@ -57,7 +58,16 @@ public sealed interface SortValue extends Comparable<SortValue> {
           .compare(left, right);
     }
     int byType = Integer.compare(getTypeRank(this), getTypeRank(other));
-    return byType != 0 ? byType : Double.compare(toDouble(), other.toDouble());
+    int order = byType != 0 ? byType : Double.compare(toDouble(), other.toDouble());
+    if (order == 0 && this instanceof OfLong(long left)) {
+      return compareWithRounded(left);
+    }
+    return order == 0 && other instanceof OfLong(long right) ? -compareWithRounded(right) : order;
+  }
+
+  /** Compares {@code value} with the nearest double, which can differ beyond 2^53. */
+  private static int compareWithRounded(long value) {
+    return BigDecimal.valueOf(value).compareTo(new BigDecimal((double) value));
   }
 
   /** Returns about how much memory the value holds. */
