@@ -9,7 +9,7 @@
   - A read reserves a reply of over 64 KB when its first chunk arrives. If that fails, the transport skips the rest, and the read gets 413 or 429. Replies that nobody awaits are skipped too.
   - While a reply is decoded, the read also reserves half of what the thread allocates. Without that, the generated searches found 32 MB of buckets on a coordinator that had reserved 3 MB.
   - `RetainedResult` compresses in native memory.
-- **Cost:** The wire format is unchanged, and the speed was not measured. The two replies of a hedged read count twice while both arrive.
+- **Cost:** The wire format is unchanged, and the speed was not measured. The two replies of a hedged read both count against the node while they arrive.
 - **Test:** `LargeFrameTest`, `RequestLimitsIT.repliesOfOtherNodesAreReservedBeforeTheyArrive`, `.everySearchTypeIsBoundedOnACoordinator` (long), two cases of `NettyTransportTest`, and the generated cases of `BinaryCodecTest`. No test covers the pinning.
 
 ## Runs

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 
@@ -65,9 +64,12 @@ public sealed interface SortValue extends Comparable<SortValue> {
     return order == 0 && other instanceof OfLong(long right) ? -compareWithRounded(right) : order;
   }
 
-  /** Compares {@code value} with the nearest double, which can differ beyond 2^53. */
+  /**
+   * Compares {@code value} with the nearest double, which can differ beyond 2^53. The highest long
+   * equals 2^63, as which a client's double shows a missing value.
+   */
   private static int compareWithRounded(long value) {
-    return BigDecimal.valueOf(value).compareTo(new BigDecimal((double) value));
+    return Long.compare(value, (long) (double) value);
   }
 
   /** Returns about how much memory the value holds. */

@@ -118,7 +118,8 @@ public final class NumericSortColumn implements FieldSortColumn {
   }
 
   private long toEncodedValue(SortValue value) {
-    if (value instanceof SortValue.OfLong(long integer)) {
+    if (value instanceof SortValue.OfLong(long integer)
+        && decodeValue(0) instanceof SortValue.OfLong) {
       return integer;
     }
     double number = value.toDouble();

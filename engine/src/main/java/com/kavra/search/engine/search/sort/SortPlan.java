@@ -17,6 +17,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,13 @@ public record SortPlan(
       SortColumn column, @Nullable Scalar value, FeatureVersion version) {
     try {
       SortValue parsed = column.parseValue(value);
+      if (version.isAtLeast(FeatureVersion.V5)
+          && value instanceof Scalar.Integral(long integer)
+          && parsed instanceof SortValue.OfDouble(double rounded)
+          && !isRenderingOf(integer, rounded)) {
+        // The cursor is the long of another index, and rounding it would make a false tie.
+        return new SortValue.OfLong(integer);
+      }
       Long millis = value instanceof Scalar.Text ? Longs.tryParse(value.asText()) : null;
       // Under epoch_second, the milliseconds of a hit as a string would be a far later date.
       return millis != null
@@ -152,6 +160,13 @@ public record SortPlan(
           new Scalar.Integral(
               Objects.requireNonNullElse(Longs.tryParse(value.asText()), number.longValue())));
     }
+  }
+
+  /** Clients print a double either exactly or with its shortest digits. */
+  private static boolean isRenderingOf(long integer, double number) {
+    BigDecimal decimal = BigDecimal.valueOf(integer);
+    return decimal.compareTo(new BigDecimal(number)) == 0
+        || decimal.compareTo(BigDecimal.valueOf(number)) == 0;
   }
 
   /**

@@ -11,7 +11,7 @@ final class SortValueTest {
   void longAndDoubleCompareByExactValue() {
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 10_000; i++) {
-      long integer = i == 0 ? Long.MAX_VALUE : random.nextLong() >> random.nextInt(64);
+      long integer = random.nextLong() >> random.nextInt(64);
       double decimal = (double) integer + random.nextInt(-1, 2) * Math.ulp((double) integer);
       int expected = BigDecimal.valueOf(integer).compareTo(new BigDecimal(decimal));
       SortValue left = new SortValue.OfLong(integer);
