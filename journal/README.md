@@ -23,6 +23,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [A load generator for two billion listings](distributed-benchmark.md)
 - [The first run with two billion listings](full-size.md)
 - [A quarter of the target on separate machines](quarter-size.md)
+- [Where the time goes, beside the limit of the hardware](where-the-time-goes.md)
 - [The run on 40 machines](forty-machines.md)
 - [Power loss on separate machines](power-loss.md)
 - [Bottlenecks that appeared with scale](scale-bottlenecks.md)

@@ -294,6 +294,21 @@ Several frozen chunks make a flush urgent, and an urgent flush does not sleep. T
 | Urgent flushes and merges sleep too | 70 | The host stalled in this run and the next, and other windows had up to 1,679 and 134 ms |
 | Both | 59 | On three saturated nodes with full descriptions, the refused writes rose from 11 to 24% |
 
+### Larger nodes and several shards
+
+The same build ran on an idle machine. Three nodes of 4 cores, with the command of [the earlier runs](cost-of-fixes.md#release-050), alternated between two rates on one load. The unchanged code was not run again.
+
+| Searches a second | p50, ms | p99, ms | With 429, % | Busy cores of 12 | CPU a search, µs |
+|---|---|---|---|---|---|
+| 12,000 | 4.5, 7.0, 4.7 | 16, 20, 16 | 0 | 9.5, 10.1, 9.5 | 794, 850, 790 |
+| 18,000 | 30, 26, 27 | 115, 158, 110 | 11, 9, 11 | 11.9, 11.9, 12.0 | 744, 731, 746 |
+
+So they do not refuse too early: at 740 µs, 12 cores serve 16,200 searches a second. The commit that answered all 18,000 took 650 µs. What the other 90 µs buy was not examined,
+and neither was the p99 above 100 ms. In the last run, 0.3% of the updates got 429.
+
+[Twelve nodes with four shards](where-the-time-goes.md) sustained 5,000 a second. Offered 1.2, 1.4, 1.8 and 4.8 times that, they answered 1.2, 1.3, 1.6 and 1.3 of it, at a p99 of 68, 111, 122 and 137 ms.
+At the last rate, half of the counted searches were then refused: the first check sees only the coordinator's queue. No fix was tried.
+
 ## Open
 
 - The re-import leaves 1.2 of 6 cores idle. A rule between the two above may hold.

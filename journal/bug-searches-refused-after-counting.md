@@ -16,6 +16,7 @@ The nodes did not refuse too early: whenever they refused, 5.8 to 6.0 of their 6
 | Cached term counts were used as soon as two searches had seen the same text. Under steady writes, the text then often changed before the query. | Near the peak, 4 to 5% of all searches ran twice. Others counted twice. | The cache is unused for 250 ms after a change of text. |
 
 [The design's journal](admission.md#refusing-before-the-work) has the runs, and the option that failed.
+**The fix is incomplete:** a search of [several shards](admission.md#larger-nodes-and-several-shards), or of a costly shape, is still refused after its counting round. And 18,000 a second remains beyond the capacity of those nodes.
 
 ## Cost
 

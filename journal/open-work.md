@@ -19,7 +19,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Before the release
 
-- **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 8 to 23% 429s. Shedding was tuned on 2 cores, and may refuse too early on larger nodes. [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
+- **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 9 to 11% 429s, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
 - Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
@@ -60,6 +60,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Overload and health
 
 - **P4 is missed** [at ten times the peak, beside very costly sloppy phrases and while indexing catches up](admission.md#three-runs-of-one-build). Those runs shared their host with builds and tests, and need a repeat on an idle one. The sloppy phrases have no test and no profile.
+- A search of several shards is still [refused after its counting round](admission.md#larger-nodes-and-several-shards), and that round [stalls while partitions move](where-the-time-goes.md#what-stands-between-us-and-twice-the-limit). Neither has a test.
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
 - A sale's bursts, at 120% of the peak, refuse 2 to 13% of one node's searches. A flood of a costly shape still runs its counting rounds before it is refused.
 - Untried: 2% scans on a large shard, and a flood of single documents of up to 1 MB, which are ordinary writes.
