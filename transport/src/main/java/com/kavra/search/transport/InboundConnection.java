@@ -2,6 +2,7 @@ package com.kavra.search.transport;
 
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -47,6 +48,10 @@ final class InboundConnection extends FrameDecoder {
   private final Consumer<Handshake> peerListener;
   private final UnauthenticatedConnections.Registration registration;
   private SendQueue<Response> sendQueue;
+
+  /** Takes the small responses while large ones fill {@link #sendQueue}. */
+  private SendQueue<Response> overflowQueue;
+
   private @Nullable NodeId peer;
   private boolean hasReceivedMessage;
 
@@ -64,8 +69,14 @@ final class InboundConnection extends FrameDecoder {
     this.handlers = handlers;
     this.channelFactory = channelFactory;
     this.peerListener = peerListener;
-    this.sendQueue = new SendQueue<>(getEventLoop(), this::writeResponses);
+    createQueues(getEventLoop());
     this.registration = channelFactory.getUnauthenticatedConnections().registerChannel(channel);
+  }
+
+  private void createQueues(PollingEventLoop eventLoop) {
+    sendQueue = new SendQueue<>(eventLoop, responses -> sendQueue.write(channel, responses));
+    overflowQueue =
+        new SendQueue<>(eventLoop, responses -> overflowQueue.write(channel, responses));
   }
 
   @Override
@@ -100,7 +111,7 @@ final class InboundConnection extends FrameDecoder {
   private void moveToEventLoop(PollingEventLoop target) {
     List<Runnable> messages = new ArrayList<>();
     deferredMessages = messages;
-    sendQueue = new SendQueue<>(target, this::writeResponses);
+    createQueues(target);
     channel
         .deregister()
         .addListener(
@@ -160,7 +171,9 @@ final class InboundConnection extends FrameDecoder {
     CompletableFuture<Object> response =
         entry.handleRequest(sender, entry.type().requestCodec().read(reader));
     response.whenComplete(
-        (value, failure) -> sendResponse(encodeOutcome(requestId, entry, value, failure)));
+        (value, failure) ->
+            sendOutcome(
+                requestId, entry.type().lane(), encodeOutcome(requestId, entry, value, failure)));
     return response.isDone();
   }
 
@@ -195,14 +208,28 @@ final class InboundConnection extends FrameDecoder {
         : Ascii.truncate(failure.toString(), MAX_LOGGED_CAUSE_CHARS, "...");
   }
 
-  private void sendResponse(BinaryWriter frame) {
-    // The peer has stopped reading. Closing fails its requests at once and frees the queue.
-    if (!sendQueue.offer(new Response(frame)) && channel.isOpen()) {
-      channel.close();
+  /** The response to a write is the only record of its outcome, so no 503 may replace it. */
+  private void sendOutcome(long requestId, Lane lane, BinaryWriter frame) {
+    if (lane != Lane.INTERACTIVE || frame.getSize() <= BinaryWriter.CHUNK_BYTES) {
+      sendResponse(frame);
+    } else if (!sendQueue.offer(new Response(frame))) {
+      sendResponse(
+          Frames.encodeFailure(
+              requestId,
+              ErrorType.UNAVAILABLE.createException(
+                  "the send queue of node %s has no space for a response of %d bytes",
+                  localHandshake.node(), frame.getSize())));
     }
   }
 
-  private void writeResponses(List<Response> responses) {
-    sendQueue.write(channel, responses);
+  private void sendResponse(BinaryWriter frame) {
+    Response response = new Response(frame);
+    boolean isQueued =
+        sendQueue.offer(response)
+            || (frame.getSize() <= BinaryWriter.CHUNK_BYTES && overflowQueue.offer(response));
+    // The peer has stopped reading. Closing fails its requests at once and frees the queues.
+    if (!isQueued && channel.isOpen()) {
+      channel.close();
+    }
   }
 }

@@ -126,6 +126,33 @@ final class NettyTransportTest {
     assertThat(threadNames).singleElement().asString().containsPattern("(?i)" + threadNamePattern);
   }
 
+  /** The responses are queued in one task of the event loop, before it can write any. */
+  @Test
+  void responseThatFillsTheSendQueueDoesNotCloseItsConnection() throws IOException {
+    List<Runnable> completions = new ArrayList<>();
+    startServer(null)
+        .register(
+            ECHO,
+            (_, length) -> {
+              CompletableFuture<String> response = new CompletableFuture<>();
+              completions.add(() -> response.complete("x".repeat(Integer.parseInt(length))));
+              if (completions.size() == 4) {
+                completions.forEach(Runnable::run);
+              }
+              return response;
+            });
+    NettyTransport client = startClient(null);
+
+    CompletableFuture<String> filling = client.send(SERVER, ECHO, "40000000", TIMEOUT);
+    CompletableFuture<String> large = client.send(SERVER, ECHO, "1000000", TIMEOUT);
+    CompletableFuture<String> small = client.send(SERVER, ECHO, "1", TIMEOUT);
+    client.send(SERVER, ECHO, "0", TIMEOUT).join();
+
+    assertThat(filling.join().length()).isEqualTo(40_000_000);
+    assertThat(KavraException.from(getFailure(large))).hasMessageContaining("send queue");
+    assertThat(small.join()).isEqualTo("x");
+  }
+
   @Test
   void discardsALargeResponseThatItsSenderCannotReserve() throws IOException {
     startServer(null).register(ECHO, (_, text) -> completedFuture(text));

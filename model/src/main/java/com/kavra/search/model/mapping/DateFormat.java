@@ -11,6 +11,7 @@ import static java.time.temporal.ChronoField.SECOND_OF_MINUTE;
 import static java.time.temporal.ChronoField.YEAR;
 import static java.time.temporal.ChronoField.YEAR_OF_ERA;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Longs;
@@ -51,6 +52,9 @@ public final class DateFormat {
   /** Starts a pattern with the rules of version 5. No valid pattern of a user starts with it. */
   private static final String VERSION_5_MARKER = "#";
 
+  /** Like {@link #VERSION_5_MARKER}, with the JDK's time zones. */
+  private static final String JDK_ZONES_MARKER = VERSION_5_MARKER + "#";
+
   /** Selected {@code java.time} in Elasticsearch 6, and has no effect in OpenSearch. */
   private static final String JAVA_TIME_PREFIX = "8";
 
@@ -79,7 +83,8 @@ public final class DateFormat {
 
   private DateFormat(Key key) {
     this.hasVersion5Rules = key.pattern().startsWith(VERSION_5_MARKER);
-    this.pattern = key.pattern().substring(hasVersion5Rules ? VERSION_5_MARKER.length() : 0);
+    this.pattern = CharMatcher.anyOf(VERSION_5_MARKER).trimLeadingFrom(key.pattern());
+    boolean usesBundledZones = hasVersion5Rules && !key.pattern().startsWith(JDK_ZONES_MARKER);
     this.alternatives =
         Splitter.on("||")
             .splitToStream(pattern)
@@ -92,7 +97,7 @@ public final class DateFormat {
                         Stream.of(compileAlternative(name, key.readsWeekDates()))))
             .map(
                 alternative ->
-                    hasVersion5Rules && alternative instanceof CalendarText text
+                    usesBundledZones && alternative instanceof CalendarText text
                         ? text.withBundledZones()
                         : alternative)
             .toList();
@@ -106,6 +111,11 @@ public final class DateFormat {
     return version.isAtLeast(FeatureVersion.V5) && !pattern.startsWith(VERSION_5_MARKER)
         ? VERSION_5_MARKER + pattern
         : pattern;
+  }
+
+  /** Like {@link #selectRules}, for a search of values whose zones the JDK has resolved. */
+  static String selectRulesWithJdkZones(String pattern, FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V5) ? JDK_ZONES_MARKER + pattern : pattern;
   }
 
   /** Returns whether version 5 may read a text under {@code pattern} differently from version 4. */

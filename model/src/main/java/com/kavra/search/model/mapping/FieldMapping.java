@@ -54,7 +54,15 @@ public record FieldMapping(
 
   /** See {@link FieldOptions#withDateRules}. */
   public FieldMapping withDateRules(FeatureVersion version) {
-    FieldOptions versioned = type == FieldType.DATE ? options.withDateRules(version) : options;
+    return type == FieldType.DATE ? replaceOptions(options.withDateRules(version)) : this;
+  }
+
+  /** See {@link FieldOptions#withSearchDateRules}. */
+  public FieldMapping withSearchDateRules(FeatureVersion version) {
+    return type == FieldType.DATE ? replaceOptions(options.withSearchDateRules(version)) : this;
+  }
+
+  private FieldMapping replaceOptions(FieldOptions versioned) {
     return versioned == options
         ? this
         : new FieldMapping(ordinal, name, type, versioned, parentName);

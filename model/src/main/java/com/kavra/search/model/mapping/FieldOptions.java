@@ -84,9 +84,7 @@ public final class FieldOptions {
     format = findParameter("format", JsonNode::asString);
     hasVersion5Dates = parameters.has(VERSION_5_DATES);
     versionedFormat =
-        format != null && hasVersion5Dates
-            ? DateFormat.selectRules(format, FeatureVersion.V5)
-            : format;
+        format != null && hasVersion5Dates ? selectSearchRules(format, FeatureVersion.V5) : format;
     normalizer = findParameter("normalizer", JsonNode::asString);
     copyTargets = parameters.path("copy_to").valueStream().map(JsonNode::asString).toList();
     positionGap = parameters.path("position_increment_gap").asInt(DEFAULT_POSITION_GAP);
@@ -262,9 +260,21 @@ public final class FieldOptions {
         : this;
   }
 
-  /**
-   * Returns these options of a date for a new field or a search of feature version {@code version}.
-   */
+  /** Returns {@code pattern} with the syntax of {@code version}, and this field's time zones. */
+  public String selectSearchRules(String pattern, FeatureVersion version) {
+    return parameters.path(VERSION_5_DATES).asBoolean(false)
+        ? DateFormat.selectRules(pattern, version)
+        : DateFormat.selectRulesWithJdkZones(pattern, version);
+  }
+
+  /** Like {@link #withDateRules}, for a search, which keeps the time zones of the stored values. */
+  FieldOptions withSearchDateRules(FeatureVersion version) {
+    return format != null && withDateRules(version) != this
+        ? new FieldOptions(parameters.deepCopy().put(VERSION_5_DATES, false))
+        : this;
+  }
+
+  /** Returns these options of a date for a new field of feature version {@code version}. */
   public FieldOptions withDateRules(FeatureVersion version) {
     return !hasVersion5Dates
             && version.isAtLeast(FeatureVersion.V5)

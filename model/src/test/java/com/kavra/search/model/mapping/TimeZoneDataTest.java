@@ -9,6 +9,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesProvider;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -75,6 +76,26 @@ final class TimeZoneDataTest {
         .isEqualTo(createFormat(null, FeatureVersion.V4).parseMillis(text, /* roundUp= */ false));
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {"strict_date_time_no_millis", "8uuuu-MM-dd'T'HH:mm:ssVV"})
+  void searchResolvesZonesAsItsFieldDoes(@Nullable String pattern) {
+    for (FeatureVersion version : List.of(FeatureVersion.V4, FeatureVersion.V5)) {
+      FieldMapping field = createField(pattern, version);
+      String aggregationPattern =
+          field.options().selectSearchRules("uuuu-MM-dd'T'HH:mm:ssVV", FeatureVersion.V5);
+
+      assertThat(
+              List.of(
+                  field.withSearchDateRules(FeatureVersion.V5).getDateFormat(),
+                  DateFormat.forPattern(aggregationPattern)))
+          .allSatisfy(
+              format ->
+                  assertThat(format.matches(LOCAL_TIME + NEW_ZONE))
+                      .isEqualTo(version == FeatureVersion.V4));
+    }
+  }
+
   /** The JDK parses the names, so it must know each bundled one. */
   @Test
   void everyBundledZoneIsKnownToTheJdk() {
@@ -91,11 +112,13 @@ final class TimeZoneDataTest {
   }
 
   private static DateFormat createFormat(@Nullable String pattern, FeatureVersion version) {
+    return createField(pattern, version).getDateFormat();
+  }
+
+  private static FieldMapping createField(@Nullable String pattern, FeatureVersion version) {
     FieldOptions options =
         pattern == null ? FieldOptions.DEFAULTS : FieldOptions.DEFAULTS.withFormat(pattern);
-    return new FieldMapping(0, "day", FieldType.DATE, options, null)
-        .withDateRules(version)
-        .getDateFormat();
+    return new FieldMapping(0, "day", FieldType.DATE, options, null).withDateRules(version);
   }
 
   private static final class UpdatedZones extends ZoneRulesProvider {

@@ -9,6 +9,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An arriving reply counts against the node's memory, but not against its read's own limit. */
 final class ReplyReservationTest {
@@ -37,6 +38,19 @@ final class ReplyReservationTest {
   @Test
   void replyAboveTheLimitOfARequestGets413() {
     assertThatThrownBy(() -> createReservation().reserveBytes(65 * MEBIBYTE))
+        .isInstanceOfSatisfying(
+            KavraException.class,
+            error -> assertThat(error.getType()).isEqualTo(ErrorType.TOO_LARGE));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no account knows the others of its read, so the node's limit is reached first",
+      withExceptions = AssertionError.class)
+  void onlyReadOfANodeGets413IfItsRepliesCanNeverFit() {
+    createReservation().reserveBytes(50 * MEBIBYTE);
+
+    assertThatThrownBy(() -> createReservation().reserveBytes(50 * MEBIBYTE))
         .isInstanceOfSatisfying(
             KavraException.class,
             error -> assertThat(error.getType()).isEqualTo(ErrorType.TOO_LARGE));

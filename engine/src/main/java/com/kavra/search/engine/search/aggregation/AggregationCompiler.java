@@ -181,7 +181,8 @@ record AggregationCompiler(
 
   private FieldValues resolveValues(Aggregation aggregation) {
     FieldMapping mapped = fallbackFields.findField(mapping, aggregation.field());
-    FieldMapping field = mapped == null ? null : mapped.withDateRules(queries.getFeatureVersion());
+    FieldMapping field =
+        mapped == null ? null : mapped.withSearchDateRules(queries.getFeatureVersion());
     if (field != null
         && field.type() == FieldType.GEO_POINT
         && field.hasDocValues()

@@ -160,7 +160,8 @@ public record FieldValues(
     return new FieldValues(
         values.storedField,
         readField,
-        new ValueFormat(ValueFormat.Kind.DATE, DateFormat.selectRules(pattern, version)),
+        new ValueFormat(
+            ValueFormat.Kind.DATE, values.field.options().selectSearchRules(pattern, version)),
         null);
   }
 

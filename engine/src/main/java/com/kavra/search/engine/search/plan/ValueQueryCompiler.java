@@ -156,7 +156,7 @@ final class ValueQueryCompiler {
     }
     FieldMapping parsingField =
         (query.format() == null ? field : withFormat(field, query.format()))
-            .withDateRules(featureVersion);
+            .withSearchDateRules(featureVersion);
     return matchRange(
         field, encodeRange(parsingField, lower, query.includeLower(), upper, query.includeUpper()));
   }
