@@ -112,7 +112,7 @@ final class PrimaryTerms {
     if (!previous.open()) {
       // The snapshot may be of another cluster, whose names this map does not know.
       return !next.aliases().isEmpty()
-          || map.wasNameReleased(next.name())
+          || isUsedName(map, next.name(), next)
           || isRestoredUnderStoredName(map, next);
     }
     Set<String> previousAliases = Set.copyOf(previous.aliases());

@@ -6,6 +6,8 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
+import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.replication.GroupId;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -33,6 +35,7 @@ final class SoleVoterCheck {
   private final List<InetSocketAddress> seeds;
   private final Set<InetSocketAddress> seedsInFlight = ConcurrentHashMap.newKeySet();
   private final Set<InetSocketAddress> reportedSeeds = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> reportedVoters = ConcurrentHashMap.newKeySet();
   private volatile boolean isMapConfirmed;
 
   /** {@code seeds} need not include this node. */
@@ -65,11 +68,24 @@ final class SoleVoterCheck {
     GroupMembership group = host.findHostedGroups(mapExchange.getMap(), localNodeId).get(groupId);
     return group != null
         && group.getVotersAndJoiners().stream()
-            .allMatch(
-                voter ->
-                    voter.equals(localNodeId)
-                        || environment.transport().isExpelled(voter)
-                        || epochMonitor.hasConfirmed(voter));
+            .allMatch(voter -> voter.equals(localNodeId) || checkVoter(groupId, voter));
+  }
+
+  /** A joiner counts, because it becomes a voter before the map says so. */
+  private boolean checkVoter(GroupId groupId, NodeId voter) {
+    NodeInfo node = mapExchange.getMap().findNode(voter);
+    if (environment.transport().isExpelled(voter)
+        || epochMonitor.hasConfirmed(voter)
+        || (node != null && node.state() == NodeState.SUPERSEDED)) {
+      return true;
+    }
+    if (reportedVoters.add(voter)) {
+      LOGGER.warn(
+          "This node cannot prove its disk current, and {} waits for node [{}], which may hold later writes: start it, or run kavra recover",
+          groupId,
+          mapExchange.getMap().getNodeName(voter));
+    }
+    return false;
   }
 
   /** Ends the wait for the seeds, because an operator has confirmed a recovery without them. */

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a name gets another index, it never repeats a pair of {@code _seq_no} and term. */
@@ -68,9 +69,10 @@ final class PrimaryTermScenarioTest {
     }
   }
 
-  @Test
-  void restoreWithoutAliasesChangesTheTermOfANameThatHadAnIndex() {
-    startCluster(/* seed= */ 1);
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void restoreWithoutAliasesChangesTheTermOfANameThatHadAnIndex(FeatureVersion version) {
+    shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3, version);
     shop.createIndex("plain", /* shardCount= */ 1, /* replicaCount= */ 0);
     shop.simulator.waitFor(shop.startSnapshot("plain", "plain"));
     snapshot = shop.awaitSnapshots().getLast();

@@ -13,6 +13,7 @@ import com.kavra.search.simulation.fault.DiskImage;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +109,45 @@ final class SoleVoterRollbackScenarioTest {
     shop.simulator.runFor(Duration.ofSeconds(5));
 
     ShopFixture.writeAll(new NodeClient(shop.cluster, restored), ALIAS, 2);
+  }
+
+  /** The joiner may have become a voter before the map says so, and hold later writes. */
+  @Test
+  void rebootedSoleVoterWaitsForAJoinerUntilThatReturnsEmpty() {
+    startCluster(/* nodeCount= */ 5, /* replicaCount= */ 0);
+    var appends =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(message -> message.body().toString().contains("groupId=shard-"));
+    shop.client
+        .getAdmin()
+        .updateSettings("listings", Json.MAPPER.createObjectNode().put("number_of_replicas", 1));
+    shop.simulator.waitUntil(() -> findJoiner().isPresent());
+    SimulatedNode joiner = findJoiner().orElseThrow();
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    appends.stopHolding();
+    restored.getMachine().clearSharedMemory();
+    shop.cluster.getNodes().stream()
+        .filter(node -> !node.equals(joiner))
+        .forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(restored.getReplicas())
+        .noneMatch(replica -> replica.getGroup().getStatus().isLeader());
+
+    DiskImage.capture(joiner.getDataDirectory().resolve("member/membership"))
+        .damageFiles("")
+        .restore();
+    joiner.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(20));
+
+    ShopFixture.writeAll(new NodeClient(shop.cluster, restored), ALIAS, 2);
+  }
+
+  private Optional<SimulatedNode> findJoiner() {
+    ShardInfo shard = shop.cluster.getNewestMap().getShards().iterator().next();
+    return shop.cluster.getNodes().stream()
+        .filter(node -> !node.equals(restored) && shard.membership().isHostedBy(node.getId()))
+        .findFirst();
   }
 
   private void startCluster(int nodeCount, int replicaCount) {
