@@ -10,6 +10,8 @@ As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
 | `UpgradeScenarioTest` | Finalization survives a crash or a cut at each step, during a move. |
 | `RollingUpgradeIT` | Processes roll forward, back and forward under a checked workload, with equal answers at each step. |
 | `CrashedLogIT`, `RatisUpgradeIT` | Killed nodes of each release open whole, with either log. |
+| `MixedDigestIT` (long) | Replicas of 0.4.0 and of this build have equal digests after generated and refused writes, and after a restart. |
+| `StoppedShardUpgradeIT` (long) | Clusters of 0.4.0 that a script's result or one of three moved documents has stopped start with every acknowledged write. |
 | `UpgradeIT`, `StoppedLogUpgradeIT` | A whole-cluster upgrade from the 0.1.0 or 0.2.0 archive that `-Dprevious.release` names |
 
     bin/test --long RollingUpgradeIT -Dprevious.release="$(bin/build-previous-release)" -Dkavra.upgrade.nodes=5

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
  * conditional write follows each, so a replay with another outcome loses an acknowledged write.
  * Needs feature version 4.
  */
-final class BoundaryWrites {
+public final class BoundaryWrites {
   private static final String SCRIPT_DOCUMENT =
       """
       {"active":true,"sold":false,"stock":5,"price":2.5,"name":"lamp","tags":["a","b"],"none":[],
@@ -100,7 +100,7 @@ final class BoundaryWrites {
   }
 
   /** Sends the writes, and returns what the cluster answers afterwards. */
-  static List<Answer> sendWrites(RestClient client) {
+  public static List<Answer> sendWrites(RestClient client) {
     BoundaryWrites writes = new BoundaryWrites(client);
     writes.sendScripts();
     writes.sendLargeScripts();
