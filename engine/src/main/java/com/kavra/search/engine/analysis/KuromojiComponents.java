@@ -1,7 +1,9 @@
 package com.kavra.search.engine.analysis;
 
 import java.io.Reader;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
@@ -105,8 +107,13 @@ final class KuromojiComponents {
                   lengths.getSum(),
                   lengths.getMax()));
     }
+    Set<String> seenRules = new HashSet<>();
     for (String rule : parameters.getStrings(RULES)) {
       checkColumnCount(parameters, rule);
+      // Lucene reports a repeated rule by an exception without a message.
+      if (!rule.isBlank() && !rule.startsWith("#") && !seenRules.add(rule)) {
+        throw parameters.createError("[%s] has the rule [%s] twice".formatted(RULES, rule));
+      }
     }
     return new FactoryArguments(parameters)
         .acceptNames("mode")

@@ -68,6 +68,16 @@ final class Version4AnalysisTest {
   }
 
   @Test
+  void repeatedDictionaryRuleIsNamed() {
+    String rule = "東京,東京,トウキョウ,カスタム名詞";
+    Definition tokenizer =
+        Definition.ofType("kuromoji_tokenizer").withValue("user_dictionary_rules", rule);
+    tokenizer.parameters().put("user_dictionary_rules", Collections.nCopies(2, rule));
+
+    assertThatThrownBy(() -> analyzeText(tokenizer, "lowercase", "")).hasMessageContaining(rule);
+  }
+
+  @Test
   void userDictionaryAppliesWithinItsLimit() {
     String rule = "東京スカイツリー,東京 スカイツリー,トウキョウ スカイツリー,カスタム名詞";
     Definition tokenizer =
