@@ -126,6 +126,32 @@ final class PointInTimeScenarioTest {
   }
 
   @Test
+  void listingFailsUnlessTheMapIsConfirmedAndEveryReachableNodeAnswers() {
+    scenario = new Scenario(1);
+    SimulatedNode isolated = scenario.getFollower(scenario.source);
+    SimulatedNode other = scenario.getFollower(scenario.target);
+    NodeClient client = new NodeClient(scenario.cluster, other);
+    createPointInTime(other);
+
+    Hold listings =
+        scenario
+            .cluster
+            .getNetwork()
+            .holdMessages(message -> message.typeName().equals("point_in_time.list"));
+    assertThat(client.awaitStatus(startListing(other))).isEqualTo(503);
+    listings.release();
+
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      if (!node.equals(isolated)) {
+        scenario.cluster.getNetwork().cutBothWays(isolated.getName(), node.getName());
+      }
+    }
+    scenario.simulator.runFor(Duration.ofSeconds(15));
+    assertThat(client.awaitStatus(startListing(isolated))).isEqualTo(503);
+    assertThat(scenario.simulator.waitFor(startListing(other))).hasSize(1);
+  }
+
+  @Test
   void isRefusedUntilTheUpgradeIsFinalized() {
     scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
     SimulatedNode node = selectNode();
@@ -164,6 +190,10 @@ final class PointInTimeScenarioTest {
         .getSearchService()
         .getPointsInTime()
         .createPointInTime(() -> SimulatedCluster.INDEX_NAME, Duration.ofHours(1).toMillis(), null);
+  }
+
+  private static CompletableFuture<List<PointInTimeSummary>> startListing(SimulatedNode node) {
+    return node.getClusterNode().getSearchService().getPointsInTime().listPointsInTime();
   }
 
   /** Returns the id and version of every document. */

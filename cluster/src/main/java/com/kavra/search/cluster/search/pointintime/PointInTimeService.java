@@ -122,16 +122,19 @@ public final class PointInTimeService {
             id -> broadcastClose(new Close(List.of(id), null))));
   }
 
-  /** Returns the points in time of which a responding node holds a part, oldest first. */
+  /**
+   * Returns the points in time of which a responding node holds a part, oldest first. Fails with a
+   * 503 unless every node that is reachable in the latest map responds.
+   */
   public CompletableFuture<List<PointInTimeSummary>> listPointsInTime() {
-    checkSupported(dispatcher.getMap());
-    return Futures.collectAll(
-            dispatcher.getMap().getNodes().stream()
-                .map(
-                    node ->
-                        sendMessage(node.id(), PointInTimeMessages.LIST, true)
-                            .exceptionally(_ -> new Summaries(List.of())))
-                .toList())
+    return environment
+        .mapSource()
+        .confirmLatestMap()
+        .thenCompose(
+            map -> {
+              checkSupported(map);
+              return Futures.collectAll(map.getNodes().stream().map(this::fetchSummaries).toList());
+            })
         .thenApply(
             replies -> {
               Map<PointInTimeId, PointInTimeSummary> summaries = new LinkedHashMap<>();
@@ -141,6 +144,20 @@ public final class PointInTimeService {
               return summaries.values().stream()
                   .sorted(Comparator.comparingLong(PointInTimeSummary::creationEpochMillis))
                   .toList();
+            });
+  }
+
+  private CompletableFuture<Summaries> fetchSummaries(NodeInfo node) {
+    return sendMessage(node.id(), PointInTimeMessages.LIST, true)
+        .exceptionally(
+            failure -> {
+              if (node.reachable()) {
+                throw new KavraException(
+                    ErrorType.UNAVAILABLE,
+                    "node [%s] did not list its points in time".formatted(node.name()),
+                    failure);
+              }
+              return new Summaries(List.of());
             });
   }
 
