@@ -144,3 +144,4 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Fault testing on real processes](fault-testing.md)
 - [Review of the tests that release 0.4.0 changed](test-review.md)
 - [Suspected bugs that did not appear](refuted-suspicions.md)
+- [The evidence behind each deletion](deletions.md)

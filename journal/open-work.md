@@ -13,6 +13,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
 - Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them.
+- The receipts of tasks are in no heap account, and a checkpoint encodes all of them. A task drops its own after each 4 MB.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed twice. Its estimate of twice the size for an imported partition is not measured.
 - Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
@@ -24,7 +25,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
-- `StaleMapIT` has no API keys, and its node is cut off from all others. On such a node, `GET` and `DELETE /_search/point_in_time/_all` answer 200 with an empty list.
+- `StaleMapIT` has no API keys, and its node is cut off from all others.
 - Weaker tests: only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0

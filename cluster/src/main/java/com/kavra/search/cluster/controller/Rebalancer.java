@@ -199,7 +199,7 @@ final class Rebalancer {
     GenerationSizes sizes = context.reports().getGenerationSizes(map, indexId);
     List<MapChange> layoutChanges = planLayout(map, index, sizes);
     if (!layoutChanges.isEmpty()) {
-      return layoutChanges;
+      return layoutChanges.stream().map(change -> removeIfNeverActive(map, change)).toList();
     }
     List<MoveInfo> obsoleteMoves =
         MoveScheduler.findObsoleteMoves(map, index, smoothSizes(index, sizes));
@@ -237,9 +237,26 @@ final class Rebalancer {
         .smoothSizes(sizes);
   }
 
+  /** A recovered map may lack the moves into a shard until the recovery has asked every shard. */
+  private boolean mayLackPartitions(ClusterMap map) {
+    return map.mayLackChangesOfShards() || context.hasUnrecordedRecovery(map);
+  }
+
+  /** A shard that has never been active has no retry to answer, and may never have a majority. */
+  private MapChange removeIfNeverActive(ClusterMap map, MapChange change) {
+    return change instanceof MapChange.PutShard(ShardInfo planned)
+            && planned.state() == ShardState.DRAINING
+            && map.getShard(planned.id()).state() == ShardState.CREATING
+            && !map.isInUse(planned)
+            && !mayLackPartitions(map)
+        ? new MapChange.RemoveShard(planned.id())
+        : change;
+  }
+
   private List<MapChange> planShardRemovals(ClusterMap map) {
     List<ShardId> emptyShards =
         map.getShards().stream()
+            .filter(_ -> !mayLackPartitions(map))
             .filter(shard -> shard.state() == ShardState.DRAINING && !map.isInUse(shard))
             .map(ShardInfo::id)
             .toList();

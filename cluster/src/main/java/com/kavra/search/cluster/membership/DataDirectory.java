@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * member/groups/NAME/      one replica
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
- * quarantined-replicas/NAME/ a removed replica that differed from others; never deleted
+ * quarantined-replicas/NAME/ a removed replica that may hold unique data; never deleted
  * </pre>
  *
  * <p>A node whose {@code member/} is absent, damaged or marked invalid gets a new id (I11).
@@ -229,18 +229,22 @@ public final class DataDirectory {
   }
 
   /** Moves a replica that may hold the only copy of a write to the quarantine, or deletes it. */
-  void quarantineOrDeleteGroup(GroupId groupId) throws IOException {
+  void quarantineOrDeleteGroup(GroupId groupId, ClusterMap map) throws IOException {
     Path directory = getGroupDirectory(groupId);
-    if (!new ShardDirectory(directory).mayHoldUniqueData()) {
+    boolean isLastCopy =
+        ReplicaSuccession.assessGroup(groupId, map) == ReplicaSuccession.LOST
+            && DurableFiles.exists(directory);
+    if (!isLastCopy && !new ShardDirectory(directory).mayHoldUniqueData()) {
       deleteGroup(groupId);
       return;
     }
     Path quarantined = findUnusedPath(root.resolve(QUARANTINED_REPLICAS), groupId.name());
     moveDirectory(directory, quarantined);
     LOGGER.warn(
-        "Moved the replica of {} to {}, because it differed from others. Delete it to free its disk space",
+        "Moved the replica of {} to {}, because {}. Delete it to free its disk space",
         groupId,
-        quarantined);
+        quarantined,
+        isLastCopy ? "its shard has no intact copy" : "it differed from others");
   }
 
   /** Works on a full disk too, because a replica is deleted only after this file says so. */
@@ -305,12 +309,13 @@ public final class DataDirectory {
   /**
    * Deletes the former members whose replicas the cluster has replaced. One that a recovery went on
    * without, and a replica that differed from others, may have the only copy of acknowledged
-   * writes, so only an operator deletes them.
+   * writes, so only an operator deletes them. One with a replica of a shard that has no reachable
+   * voter is kept too.
    */
   void deleteQuarantine(ClusterMap map) throws IOException {
     boolean isAnyKept = false;
     for (Path quarantined : listEntries(root.resolve(QUARANTINE))) {
-      if (containsDifferingReplica(quarantined) || wasExpelled(quarantined, map)) {
+      if (mayHoldUniqueData(quarantined, map) || wasExpelled(quarantined, map)) {
         isAnyKept = true;
         LOGGER.warn(
             "Keeping {}, which may hold writes that the cluster has lost. Delete it to free its disk space",
@@ -324,9 +329,14 @@ public final class DataDirectory {
     }
   }
 
-  private static boolean containsDifferingReplica(Path quarantined) {
+  private static boolean mayHoldUniqueData(Path quarantined, ClusterMap map) {
     return listEntries(quarantined.resolve(GROUPS)).stream()
-        .anyMatch(directory -> new ShardDirectory(directory).mayHoldUniqueData());
+        .anyMatch(
+            directory ->
+                new ShardDirectory(directory).mayHoldUniqueData()
+                    || ReplicaSuccession.assessGroup(
+                            new GroupId(directory.getFileName().toString()), map)
+                        != ReplicaSuccession.REPLACED);
   }
 
   private static boolean wasExpelled(Path member, ClusterMap map) {

@@ -317,23 +317,30 @@ final class ReplicaReconciler {
   /**
    * A later map may have added this node again, and the group would then count the replica that is
    * still open. So it is closed first, and deleted only if the latest map still does not list it.
+   * It stays closed while no voter of its shard is reachable.
    */
   private CompletableFuture<Void> deleteReplica(GroupId groupId, Replica replica) {
     return closeReplica(groupId, replica)
         .thenCompose(_ -> mapSource.confirmLatestMap())
         .thenComposeAsync(
-            map ->
-                host.findHostedGroups(map, environment.getLocalNodeId()).containsKey(groupId)
-                    ? store.storeNewestMap()
-                    : deleteFiles(groupId),
+            map -> {
+              if (host.findHostedGroups(map, environment.getLocalNodeId()).containsKey(groupId)) {
+                return store.storeNewestMap();
+              } else if (ReplicaSuccession.assessGroup(groupId, map) == ReplicaSuccession.UNKNOWN) {
+                replica.notBeforeNanos = getNanos() + RETRY_DELAY.toNanos();
+                return completedFuture(null);
+              }
+              return deleteFiles(groupId);
+            },
             environment.executor());
   }
 
   private CompletableFuture<Void> deleteFiles(GroupId groupId) {
+    ClusterMap map = localMap.getMap();
     FileTask removal =
-        host.isDeleted(groupId, localMap.getMap())
+        host.isDeleted(groupId, map)
             ? () -> directory.deleteGroup(groupId)
-            : () -> directory.quarantineOrDeleteGroup(groupId);
+            : () -> directory.quarantineOrDeleteGroup(groupId, map);
     return epochMonitor
         .forgetLog(groupId)
         .thenCompose(_ -> store.removeCreatedGroup(groupId))

@@ -79,7 +79,7 @@ class DataDirectoryTest {
       directory.prepareGroupDirectory(GROUP_ID, /* isNew= */ true);
       Files.createFile(directory.getGroupDirectory(GROUP_ID).resolve(markerName));
       if (i < 2) {
-        directory.quarantineOrDeleteGroup(GROUP_ID);
+        directory.quarantineOrDeleteGroup(GROUP_ID, directory.getInitialMap());
       }
     }
     directory.markInvalid("rolled back");

@@ -8,16 +8,12 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * The planner adds shards of two copies on an unreachable node, and drains them once it is lost.
+ * The planner adds shards of two copies on an unreachable node, and removes them once it is lost.
  */
 final class UnstartedShardScenarioTest {
   @Test
-  @ExpectedToFail(
-      value = "a drained shard needs every schema change, although it has never had a majority",
-      withExceptions = AssertionError.class)
   void shardThatNeverStartedBlocksNoChangeOfItsIndex() {
     SimulatedCluster cluster = SimulatedCluster.start(/* seed= */ 1, 3, SimulationSettings.DEFAULT);
     cluster.waitUntilSettled();
