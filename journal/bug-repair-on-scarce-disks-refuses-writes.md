@@ -35,7 +35,7 @@ Each row is one or two runs of the reproduction, which observes 140 s.
 
 So the leadership now stays while an earlier export is on disk.
 
-Without the exception for small exports, an independent tester (a model) measured 158 s for a growth from 3 to 6 nodes with 85 MiB free, against 39 s before: each export waited for 16 failures and their changes of leader. The same margin could [stop a repair](bug-waiting-export-blocks-repair.md), so a single larger partition may now take it too. `MoveDownloadScenarioTest` shows the downloads that changes of leader leave on a target. Both are expected to fail.
+Without the exception for small exports, an independent tester (a model) measured 158 s for a growth from 3 to 6 nodes with 85 MiB free, against 39 s before: each export waited for 16 failures and their changes of leader. The same margin could [stop a repair](bug-waiting-export-blocks-repair.md), so a single larger partition may now take it too. `MoveDownloadScenarioTest` shows the downloads that changes of leader leave on a target.
 
 ## Cost
 

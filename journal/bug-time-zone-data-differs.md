@@ -9,5 +9,5 @@
   - The coordinator could log the instant beside the source, but a move parses stored sources again, so it must be stored with the document.
   - Replacing the JDK's provider for the process changes the replay of older entries.
 - **Cost:** A library of 0.5 MB. Dates miss later changes of the law until a feature version brings a newer database. The JDK's own `SystemV/` zones are refused.
-- **Not covered:** Earlier fields keep the JDK's data, since moves parse their sources again. A bound of a `range` on such a field has the bundled data. The pattern letters `z` and `v` find the zone of an abbreviation in the JDK's locale data.
+- **Not covered:** Earlier fields keep the JDK's data, since moves parse their sources again. The pattern letters `z` and `v` find the zone of an abbreviation in the JDK's locale data.
 - **Tests:** `TimeZoneDataTest` registers a zone, as an update would; its case for an earlier field is expected to fail. `DateRulesScenarioTest.inferredDateFieldUsesTheBundledTimeZones`.

@@ -56,7 +56,6 @@ final class PartitionMoveIT {
     }
   }
 
-  /** A changed document must fit a log entry, so no update may grow it past the limit. */
   @Test
   void moveDoesNotIndexAFieldThatWasMappedAfterItsDocument(@TempDir Path directory)
       throws IOException {
@@ -123,6 +122,7 @@ final class PartitionMoveIT {
     return client.get("/listings/_count?q=color:red").requireSuccess().get("count").asInt();
   }
 
+  /** A changed document must fit a log entry, so no update may grow it past the limit. */
   @Test
   void largestDocumentCanChangeDuringAMove(@TempDir Path directory) throws IOException {
     try (TestCluster cluster =

@@ -54,7 +54,9 @@ final class StaleMapIT {
     variables.put("$repository", repository.toString());
     List<String> lines =
         Resources.readLines(Resources.getResource("stale-map-requests.txt"), UTF_8);
-    try (var cluster = new ProxiedCluster(directory, 3, 0, List.of("path.repo=" + repository));
+    try (var cluster =
+            new ProxiedCluster(
+                directory, 3, 0, List.of("path.repo=" + repository, "cluster.repair_delay=1h"));
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.start();
       RestClient current = cluster.getClients().getFirst();

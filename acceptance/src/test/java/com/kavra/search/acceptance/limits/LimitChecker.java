@@ -57,6 +57,11 @@ final class LimitChecker {
     return violations;
   }
 
+  /** Returns the subjects with a successful request. */
+  Set<String> getAnsweredSubjects() {
+    return answeredSubjects;
+  }
+
   /** Returns the subjects with a successful request, and with a valid one at the limits. */
   Set<String> getCoveredSubjects() {
     return Sets.intersection(answeredSubjects, strainedSubjects);

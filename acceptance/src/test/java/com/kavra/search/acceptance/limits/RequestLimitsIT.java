@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,14 +114,16 @@ final class RequestLimitsIT {
     String pointInTimeId = fetchId("/data/_search/point_in_time?keep_alive=1h", "pit_id");
     LimitChecker checker = new LimitChecker(node, /* isLongRun= */ false);
 
+    Set<String> subjects = new TreeSet<>();
     for (LimitRequest request : SearchRequests.generateRequests(/* isLongRun= */ false)) {
-      if (!request.context().equals(LimitRequest.PLAIN_CONTEXT)) {
-        checker.checkRequest(
-            request.replaceText("$pit", pointInTimeId).withParameter("timeout=2s"));
-      }
+      subjects.add(request.subject());
+      LimitRequest search = request.replaceText("$pit", pointInTimeId);
+      boolean isPlain = request.context().equals(LimitRequest.PLAIN_CONTEXT);
+      checker.checkRequest(isPlain ? search : search.withParameter("timeout=2s"));
     }
 
     assertThat(checker.getViolations()).isEmpty();
+    assertThat(checker.getAnsweredSubjects()).containsAll(subjects);
   }
 
   @Test

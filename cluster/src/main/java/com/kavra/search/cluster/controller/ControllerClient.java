@@ -487,6 +487,10 @@ public final class ControllerClient implements ClusterAdmin {
     ControllerRequest request;
     boolean isRequestStale;
     boolean mayHaveBeenDelivered;
+
+    /** Whether an attempt has timed out, and so may reach a controller at any later time. */
+    boolean hasPendingAttempt;
+
     @Nullable RequestId id;
     String delayReason = "it was not sent";
 
@@ -657,13 +661,20 @@ public final class ControllerClient implements ClusterAdmin {
       boolean wasNotDelivered =
           failure instanceof TransportException error && !error.mayHaveBeenDelivered();
       mayHaveBeenDelivered |= !wasNotDelivered;
-      if (failure instanceof TransportException) {
+      if (failure instanceof TransportException transportError) {
+        hasPendingAttempt |= transportError.getReason() == TransportException.Reason.TIMEOUT;
         retryOrFail(null, String.valueOf(failure.getMessage()));
       } else if (failure instanceof KavraException error
           && error.getType() == ErrorType.UNAVAILABLE
           && request instanceof ControllerRequest.Retryable) {
         controllerError = error;
         retryOrFail(null, error.getMessage());
+      } else if (hasPendingAttempt && !(request instanceof ControllerRequest.Retryable)) {
+        // The map records no refusal, so that attempt would be planned again.
+        result.completeExceptionally(
+            ErrorType.UNAVAILABLE.createException(
+                "an unanswered attempt of the request may still take effect, and the next one failed: %s",
+                failure.getMessage()));
       } else {
         result.completeExceptionally(failure);
       }

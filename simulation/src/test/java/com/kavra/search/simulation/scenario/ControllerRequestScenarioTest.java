@@ -50,6 +50,21 @@ final class ControllerRequestScenarioTest {
     assertThat(client.awaitStatus(change)).isEqualTo(200);
   }
 
+  /** A refusal leaves no record, so the paused controller can still apply the first attempt. */
+  @Test
+  void refusalAfterAnUnansweredAttemptIsNotFinal() {
+    client.createIndex(INDEX, ONE_PARTITION, "{}");
+    cluster.waitUntilSettled();
+    controller.node().getProcess().pause();
+
+    CompletableFuture<?> removal =
+        client
+            .getAdmin()
+            .updateAliases(List.of(new AliasAction(AliasAction.Type.REMOVE, INDEX, "absent")));
+
+    assertThat(client.awaitStatus(removal)).isEqualTo(503);
+  }
+
   @Test
   void pendingStatusRequestsDoNotRefuseAChange() {
     for (int i = 0; i < 3000; i++) {
