@@ -171,7 +171,9 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> deleteIndices(String expression) {
     CompletableFuture<Boolean> release =
-        DeletionReserve.requestRelease(environment, mapSource.getMap());
+        namesAnyIndex(expression)
+            ? DeletionReserve.requestRelease(environment, mapSource.getMap())
+            : completedFuture(false);
     long endNanos = executor.getMonotonicNanos() + REOPENING_TIMEOUT.toNanos();
     return awaitUntilDeadline(
             confirmMapAfterRelease(release, endNanos),
@@ -182,6 +184,15 @@ public final class ControllerClient implements ClusterAdmin {
                     () ->
                         new ControllerRequest.DeleteIndices(
                             ConcreteIndices.resolveForDeletion(map, expression))));
+  }
+
+  private boolean namesAnyIndex(String expression) {
+    try {
+      return !ConcreteIndices.resolveForDeletion(mapSource.getMap(), expression).isEmpty();
+    } catch (KavraException _) {
+      // The request reports the error from a confirmed map.
+      return false;
+    }
   }
 
   @Override

@@ -153,11 +153,7 @@ final class DiskSpaceScenarioTest {
   @Test
   void indexIsDeletedFromDisksWithoutAFreeByte() {
     for (int round = 0; round < 2; round++) {
-      // Later checkpoints would free parts of the logs.
-      for (int second = 0; second < 20; second++) {
-        cluster.getNodes().forEach(node -> node.getMachine().fillDisk(0));
-        scenario.runSeconds(1);
-      }
+      fillDisksRepeatedly();
 
       simulator.waitFor(scenario.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
 
@@ -166,6 +162,26 @@ final class DiskSpaceScenarioTest {
       cluster.getNodes().forEach(node -> node.getMachine().freeDisk());
       scenario.runSeconds(3);
       cluster.createIndex(1, 1);
+    }
+  }
+
+  @Test
+  void deletionOfAMissingIndexKeepsTheReserve() {
+    fillDisksRepeatedly();
+    var deletion = scenario.getAdmin().deleteIndices("missing");
+    simulator.waitUntil(deletion::isCompletedExceptionally);
+    fillDisksRepeatedly();
+
+    simulator.waitFor(scenario.getAdmin().deleteIndices(SimulatedCluster.INDEX_NAME));
+
+    assertThat(cluster.getNewestMap().getIndices()).isEmpty();
+  }
+
+  /** Later checkpoints would free parts of the logs. */
+  private void fillDisksRepeatedly() {
+    for (int second = 0; second < 20; second++) {
+      cluster.getNodes().forEach(node -> node.getMachine().fillDisk(0));
+      scenario.runSeconds(1);
     }
   }
 

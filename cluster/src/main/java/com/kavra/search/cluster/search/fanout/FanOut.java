@@ -254,6 +254,7 @@ final class FanOut<Q, R> {
     dispatcher.getMetrics().subRequests().increment();
     dispatcher.getRetryBudget().recordSubRequest();
     if (hedge) {
+      scope.recordHedge();
       dispatcher.getMetrics().hedgedSubRequests().increment();
     }
     return new Outgoing(

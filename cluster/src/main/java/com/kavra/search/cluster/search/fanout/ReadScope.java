@@ -54,6 +54,7 @@ public final class ReadScope implements Executor {
   private final AtomicReference<@Nullable BarrierStart> barrierStart = new AtomicReference<>();
   private final Executor owner = MoreExecutors.newSequentialExecutor(Runnable::run);
   private final MemoryAccount memoryAccount;
+  private final ArrivingReplies arrivingReplies;
   private final ReadDispatcher dispatcher;
   private final CompletableFuture<?> result;
   private final long searchId;
@@ -89,6 +90,7 @@ public final class ReadScope implements Executor {
     this.timeout = timeout;
     deadlineNanos = dispatcher.getNowNanos() + timeout.toNanos();
     this.memoryAccount = memoryAccount;
+    arrivingReplies = new ArrivingReplies(memoryAccount);
   }
 
   /** Runs {@code task} as the owner of the read. An exception fails the read. */
@@ -244,6 +246,11 @@ public final class ReadScope implements Executor {
     return dispatcher.confirmLatestMap().whenCompleteAsync((_, _) -> isConfirmingMap = false, this);
   }
 
+  /** Must precede a request that repeats one in flight. */
+  public void recordHedge() {
+    arrivingReplies.recordHedge();
+  }
+
   /** Exempts the read from early hedging. */
   public void markExpensive() {
     expensive = true;
@@ -337,7 +344,7 @@ public final class ReadScope implements Executor {
             ? Transport.NO_LOCAL_TIMEOUT
             : Duration.ofNanos(deadlineNanos - sendNanos).plusSeconds(1);
     peer.addOutstandingReads(1);
-    ReplyReservation reservation = new ReplyReservation(request, memoryAccount);
+    ReplyReservation reservation = new ReplyReservation(request, arrivingReplies);
     CompletableFuture<R> response =
         dispatcher
             .getTransport()

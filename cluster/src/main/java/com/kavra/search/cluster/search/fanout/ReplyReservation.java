@@ -3,7 +3,6 @@ package com.kavra.search.cluster.search.fanout;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
-import com.kavra.search.scheduler.memory.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyReservation {
   private final SubRequest request;
-  private final MemoryBudget budget;
+  private final ArrivingReplies replies;
   private @Nullable MemoryAccount account;
   private boolean isReleased;
   private @Nullable KavraException refusal;
 
-  ReplyReservation(SubRequest request, MemoryAccount readAccount) {
+  ReplyReservation(SubRequest request, ArrivingReplies replies) {
     this.request = request;
-    budget = readAccount.getBudget();
+    this.replies = replies;
   }
 
   /** Throws if the reply must be discarded, because it is abandoned or exceeds a memory limit. */
@@ -30,13 +29,14 @@ final class ReplyReservation {
       throw new KavraException(ErrorType.UNAVAILABLE, "the sub-request was abandoned");
     }
     if (account == null) {
-      account = budget.openAccount();
+      account = replies.openAccount();
     }
     try {
       account.reserve(byteCount);
+      replies.addBytes(byteCount);
     } catch (KavraException e) {
-      refusal = e;
-      throw e;
+      refusal = replies.classifyRefusal(e, byteCount);
+      throw refusal;
     }
   }
 
@@ -44,6 +44,7 @@ final class ReplyReservation {
   synchronized void releaseOrThrowRefusal() {
     isReleased = true;
     if (account != null) {
+      replies.addBytes(-account.getReservedBytes());
       account.close();
     }
     if (refusal != null && request.isInFlight()) {

@@ -91,6 +91,7 @@ final class NodeResults {
 
     void handleStall() {
       if (!outcome.isDone() && !isReplacing && remainingHedgeCount-- > 0) {
+        context.scope().recordHedge();
         startReplacement();
       }
     }

@@ -19,6 +19,7 @@ final class ReplyReservationTest {
   private final MemoryBudget budget = new MemoryBudget(128 * MEBIBYTE);
 
   private final MemoryAccount readAccount = budget.openAccount();
+  private final ArrivingReplies replies = new ArrivingReplies(readAccount);
 
   @Test
   void hedgedReplyDoesNotTakeAReadPastItsLimit() {
@@ -37,28 +38,44 @@ final class ReplyReservationTest {
 
   @Test
   void replyAboveTheLimitOfARequestGets413() {
-    assertThatThrownBy(() -> createReservation().reserveBytes(65 * MEBIBYTE))
-        .isInstanceOfSatisfying(
-            KavraException.class,
-            error -> assertThat(error.getType()).isEqualTo(ErrorType.TOO_LARGE));
+    assertRefusal(65 * MEBIBYTE, ErrorType.TOO_LARGE);
+  }
+
+  @Test
+  void onlyReadOfANodeGets413IfItsRepliesCanNeverFit() {
+    createReservation().reserveBytes(50 * MEBIBYTE);
+
+    assertRefusal(50 * MEBIBYTE, ErrorType.TOO_LARGE);
+  }
+
+  @Test
+  void hedgeThatFillsTheNodeGets429() {
+    createReservation().reserveBytes(50 * MEBIBYTE);
+    replies.recordHedge();
+
+    assertRefusal(50 * MEBIBYTE, ErrorType.BUSY);
   }
 
   @Test
   @ExpectedToFail(
-      value = "no account knows the others of its read, so the node's limit is reached first",
+      value = "a read does not know the account of its local sub-request",
       withExceptions = AssertionError.class)
-  void onlyReadOfANodeGets413IfItsRepliesCanNeverFit() {
-    createReservation().reserveBytes(50 * MEBIBYTE);
+  void onlyReadOfANodeGets413IfItsLocalShardLeavesNoRoom() {
+    MemoryAccount localSubRequest = budget.openAccount();
+    localSubRequest.reserve(50 * MEBIBYTE);
 
-    assertThatThrownBy(() -> createReservation().reserveBytes(50 * MEBIBYTE))
+    assertRefusal(50 * MEBIBYTE, ErrorType.TOO_LARGE);
+  }
+
+  private void assertRefusal(int replyBytes, ErrorType expectedType) {
+    assertThatThrownBy(() -> createReservation().reserveBytes(replyBytes))
         .isInstanceOfSatisfying(
-            KavraException.class,
-            error -> assertThat(error.getType()).isEqualTo(ErrorType.TOO_LARGE));
+            KavraException.class, error -> assertThat(error.getType()).isEqualTo(expectedType));
   }
 
   private ReplyReservation createReservation() {
     SubRequest request =
         new SubRequest(new PeerState(new NodeId(1), 0), 1, 0, /* isFollowUp= */ true, () -> {});
-    return new ReplyReservation(request, readAccount);
+    return new ReplyReservation(request, replies);
   }
 }
