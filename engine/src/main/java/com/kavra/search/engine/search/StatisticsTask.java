@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.match.ParentMatcher;
 import com.kavra.search.engine.search.match.SetMatcher;
 import com.kavra.search.engine.search.match.StepCursor;
 import com.kavra.search.engine.search.nested.ElementLeaf;
@@ -122,7 +123,11 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       LeafContext levelContext = ElementLeaf.openLevel(context, levels.get(levelIndex));
       Leaf leaf = levelContext.getLeaf();
       if (visibleDocuments == null) {
-        visibleDocuments = SearchScope.matchVisibleDocuments(leaf, partitions);
+        Matcher rootDocuments = PartitionDocuments.matchVisibleDocuments(context, partitions);
+        if (context.isSuspended()) {
+          break;
+        }
+        visibleDocuments = ParentMatcher.matchInLevel(rootDocuments, leaf);
       }
       StatisticsKey key = keys.get(keyIndex);
       TermPattern.Fuzzy pattern = key.fuzzyPattern();
