@@ -25,7 +25,7 @@ An unmeasured shape counts as 2 ms or, after eight new shapes in a row, as their
 1. Workers run the oldest task for 2 ms. A task counts as younger by the CPU time that it has used. A search's later phases go first, and so does its counting round if that averages under 0.2 ms.
 2. The cheapest level gets 90% of the time while the others hold 10 ms of work for each worker, or the oldest task has waited 250 ms or its level is overloaded.
    With a backlog of 250 ms it serves its newest tasks, which can still be in time.
-3. A task that has used four times its shape's mean, while its level waits 10 ms, moves to a last queue. It gets 429 if that is 250 ms behind.
+3. A task whose measured CPU time is four times its shape's mean, while its level waits 10 ms, moves to a last queue. It gets 429 if that is 250 ms behind.
 4. A step that runs for about 10 ms without returning loses its worker to a new thread, and continues at nice 10. Beyond one for each core, such steps sleep.
    A deadline or a disconnect stops them too.
 

@@ -80,7 +80,7 @@ final class CostLevels {
     return !entry.isOutlier()
         && !entry.isFollowUp()
         && cost.isMeasured()
-        && entry.getCpuNanos() >= cost.getOutlierNanos()
+        && entry.getMeasuredCpuNanos() >= cost.getOutlierNanos()
         && getQueue(cost).hasBacklog(nowNanos);
   }
 

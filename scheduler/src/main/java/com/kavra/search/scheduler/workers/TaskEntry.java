@@ -50,6 +50,10 @@ final class TaskEntry implements TimeSlice {
   private ClassMetrics metrics;
   private long sliceEndNanos;
   private volatile long cpuNanos;
+
+  /** The part of {@link #cpuNanos} that is the elapsed time of an unmeasured first slice. */
+  private long estimatedCpuNanos;
+
   private boolean started;
   private @Nullable ShapeCost shapeCost;
   private @Nullable Integer shape;
@@ -101,7 +105,8 @@ final class TaskEntry implements TimeSlice {
       metrics.cpuNanos().add(CPU_SAMPLING_PERIOD * cpuNanos);
     } else {
       callTask();
-      cpuNanos = Math.min(clock.getMonotonicNanos() - startNanos, sliceNanos);
+      estimatedCpuNanos = Math.min(clock.getMonotonicNanos() - startNanos, sliceNanos);
+      cpuNanos = estimatedCpuNanos;
     }
     return cpuNanos;
   }
@@ -297,6 +302,11 @@ final class TaskEntry implements TimeSlice {
 
   long getCpuNanos() {
     return cpuNanos;
+  }
+
+  /** Like {@link #getCpuNanos}, without elapsed time, which a preemption or a pause inflates. */
+  long getMeasuredCpuNanos() {
+    return cpuNanos - estimatedCpuNanos;
   }
 
   /** Returns false if {@link #getCpuNanos} includes the elapsed time of the first slice. */

@@ -115,6 +115,29 @@ final class OverloadLimitsTest {
   }
 
   @Test
+  void preemptedLightSearchIsNotRefusedAsAnOutlier() {
+    List<Traffic> light = createLightTraffic(0.2);
+    // The costly searches of a mostly cheap shape keep the queue of outliers late.
+    List<Traffic> mix =
+        List.of(
+            light.getFirst(),
+            new Traffic(2, /* meanMillis= */ 0.3, /* logDeviation= */ 0.1, /* cpuShare= */ 0.2),
+            new Traffic(2, /* meanMillis= */ 40, /* logDeviation= */ 0.1, /* cpuShare= */ 1));
+    workers.runTraffic(mix, PHASE_DURATION);
+    workers.clearResults();
+
+    for (int i = 0; i < 100; i++) {
+      workers.setAvailableCpuShare(0.02);
+      workers.runTraffic(mix, Duration.ofMillis(15));
+      workers.setAvailableCpuShare(1);
+      workers.runTraffic(mix, Duration.ofMillis(100));
+    }
+
+    assertThat(workers.countRefusals(List.of(mix.getLast()))).isPositive();
+    assertThat(workers.countRefusals(light)).isZero();
+  }
+
+  @Test
   void stalledBarriersDoNotProlongShedding() {
     workers.setBarrierDelay(Duration.ofMillis(3));
     workers.runTraffic(createLightTraffic(3), PHASE_DURATION);
