@@ -277,7 +277,7 @@ A flood is a closed loop of clients for 7 s, which wait 50 ms after a 429. Besid
 | 60,000 ids or keywords | [Fixed](bug-long-term-lists-pause-node.md). The one miss, 93 ms, was the process's first flood of keywords. |
 | 12 common words in the simple template | [Fixed](bug-long-queries-shed-short-ones.md). A flood that also has as many terms remains open. |
 | 2% scans | The third run missed. Its generator lagged by 12 ms at p99, against 1 to 2 ms in the others, so the host probably stalled. It was not repeated. |
-| Phrases of 20 terms with a slop of 50, over 800 texts of 2,000 tokens with two distinct words | Missed, and not profiled. Four further runs had a p99 of 57, 35, 41 and 32 ms with 4 refusals in all. The code before these fixes, at the same time, had 61, 57, 197 and 85 ms with 6. |
+| Phrases of 20 terms with a slop of 50, over 800 texts of 2,000 tokens with two distinct words | Missed, for [two causes](bug-sloppy-phrases-delay-simple-searches.md). Four further runs had a p99 of 57, 35, 41 and 32 ms with 4 refusals in all. The code before these fixes, at the same time, had 61, 57, 197 and 85 ms with 6. |
 | Ten times the peak | Missed in two runs. Three more of 5 s answered 0.41 to 0.96 of the peak. |
 | Indexing lag | Missed in every run, after the resumption. |
 
@@ -307,7 +307,8 @@ So they do not refuse too early: at 740 µs, 12 cores serve 16,200 searches a se
 and neither was the p99 above 100 ms. In the last run, 0.3% of the updates got 429.
 
 [Twelve nodes with four shards](where-the-time-goes.md) sustained 5,000 a second. Offered 1.2, 1.4, 1.8 and 4.8 times that, they answered 1.2, 1.3, 1.6 and 1.3 of it, at a p99 of 68, 111, 122 and 137 ms.
-At the last rate, half of the counted searches were then refused: the first check sees only the coordinator's queue. No fix was tried.
+At the last rate, half of the counting rounds belonged to searches that were then refused: the first check sees only the coordinator's queue, and a coordinator remembers a shard's refusal for about 5 ms.
+Most were refused during that round. Each second, 4,900 such rounds came with 37,000 further sub-requests, but only 7,000 further completed tasks. No fix was tried; `ExactStatisticsTest` has an expected failure for each round.
 
 ## Open
 

@@ -80,14 +80,14 @@ KAVRA_JAVA_OPTS=-Xmx8g bin/kavra bench shard --dir OTHER_DIRECTORY --listings 40
 
 ## What stands between us and twice the limit
 
-These are leads. None was built.
+These are leads. Only the last has a fix.
 
 | Phase | Obstacle | Measurement |
 |---|---|---|
 | Searches: 2,657 µs against 1,056 | **Three rounds to every shard.** Machines are busy, so each needs less to do. | A search runs 10 tasks, of which 4 are queries. The workers take 50% of the CPU, or 1,340 µs against 420 for the queries and fetches alone in one thread. The transport takes 26%, or 690 µs, for 21 packets a search including writes. HTTP takes 11% and writes 7%. |
 | Their latency: 16 ms against 0.15 | **Waiting for batches,** which needs other coordination. Two rounds each pass a barrier, and each hop waits for a [poll](transport.md#polling-at-intervals). | At 2,000 a second, with 66% of the cores idle, a query round takes 5.6 ms for 0.1 of execution. The counting round takes another 6.0. [Replies that carry the counts](statistics-of-the-documents.md#options) would remove it. |
-| Overload | **A search of several shards is still refused after its counting round.** Its coordinator sees only its own queue, and any of the other shards can refuse either round. | At 24,000 a second there are 1.44 counting rounds for each answer, against 0.68 below the peak. The answered rate falls from 8,192 to 6,350. A query that follows a count could tolerate a longer queue. |
+| Overload | **A search of several shards is still refused during or after its counting round.** Its coordinator sees only its own queue, and any of the other shards can refuse either round. | At 24,000 a second there are 1.44 counting rounds for each answer, against 0.68 below the peak. The answered rate falls from 8,192 to 6,350. A query that follows a count could tolerate a longer queue. |
 | Bulk load: 49 µs for each copy against 7 | **Each copy analyzes and indexes by itself, in code that is still being compiled.** | The write path takes 33% of the CPU, flushes and merges 26%, and the compiler 17%. The warm-up's synthetic searches take 8% on the workers alone. The rate doubles during the load, from 100,000 to 200,000 a second. |
 | Merges: 60 s against 16 | **Serial steps, and a second rewrite.** | Merging nodes leave 26% of all cores idle. The load and the merges write 73 GB for 20 GB of files. |
 | Growth: 96 s against 2.2 | **Five of 14 nodes do the work, in successive moves.** | They write 13 GB where 2.9 would do, and 55% of the cores wait. |
-| Searches during growth | **The counting round stalls while partitions move.** Probably a shard that serves only some of its partitions must scan postings for its counts. That was not profiled. | The round is 361 of the 437 ms of the slowest 1%. The worst 10 s, during the first moves, had a p99 of 805 ms. |
+| Searches during growth | **The counting round stalled at cutovers.** That has [a fix](bug-cutover-stalls-counting-round.md), which this run lacks. | The round is 361 of the 437 ms of the slowest 1%. The worst 10 s, during the first moves, had a p99 of 805 ms. |

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of some partitions of a leaf, whether or not they are live. A count visits every
- * document of its term, and intersecting words is far cheaper than looking up the partition of each.
+ * document of its term, and intersecting words is far cheaper than looking up the partition of
+ * each.
  */
 record PartitionDocuments(DocumentSet documents) implements LeafValue {
   private static final int DOCUMENTS_PER_STEP = 32_768;
@@ -33,7 +34,8 @@ record PartitionDocuments(DocumentSet documents) implements LeafValue {
   static Matcher matchVisibleDocuments(LeafContext context, Predicate<PartitionId> partitions) {
     Leaf leaf = context.getLeaf();
     if (partitions != SearchScope.ALL_PARTITIONS && !leaf.isGrowing()) {
-      List<PartitionId> selected = leaf.getPartitions().stream().filter(partitions).sorted().toList();
+      List<PartitionId> selected =
+          leaf.getPartitions().stream().filter(partitions).sorted().toList();
       if (!selected.isEmpty() && selected.size() < leaf.getPartitions().size()) {
         DocumentSet members = context.getValue(new Key(selected)).documents;
         return Conjunction.intersect(

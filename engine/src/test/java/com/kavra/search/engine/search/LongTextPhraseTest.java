@@ -2,15 +2,22 @@ package com.kavra.search.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.engine.EngineSnapshot;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class LongTextPhraseTest {
   private static final int DOCUMENT_COUNT = 60;
+  private static final long MAX_SLICE_BYTES = 2 << 20;
 
   @ParameterizedTest
   @CsvSource({"0, false, 40", "3, false, 40", "3, true, 40"})
@@ -38,6 +45,55 @@ final class LongTextPhraseTest {
 
       assertThat(response.listIds()).hasSize(expectedCount).doesNotHaveDuplicates();
       assertThat(response.sliceCount()).isGreaterThanOrEqualTo(DOCUMENT_COUNT - 1);
+    }
+  }
+
+  @Test
+  void phraseYieldsWhileItReadsFrequentTermsOfASegment(@TempDir Path directory) throws IOException {
+    assertThat(measureMaxSliceBytes(directory, /* isFlushed= */ true)).isLessThan(MAX_SLICE_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A phrase decodes all positions of its buffered terms in its first time slice",
+      withExceptions = AssertionError.class)
+  void phraseYieldsWhileItReadsFrequentTermsOfTheWriteBuffer(@TempDir Path directory)
+      throws IOException {
+    assertThat(measureMaxSliceBytes(directory, /* isFlushed= */ false)).isLessThan(MAX_SLICE_BYTES);
+  }
+
+  /** Returns the largest allocation in one slice of a phrase that yields at every opportunity. */
+  private static long measureMaxSliceBytes(Path directory, boolean isFlushed) throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(
+            directory,
+            "{\"text\": {\"type\": \"text\"}}",
+            "{}",
+            /* chunkDocumentCount= */ isFlushed ? 400 : 16_384,
+            /* mergeFactor= */ 2)) {
+      String source = "{\"text\": \"%s\"}".formatted("red shoe ".repeat(1000));
+      fixture.addDocuments(Collections.nCopies(800, source).toArray(String[]::new));
+      String search =
+          """
+          {"query": {"bool": {"filter":
+            {"match_phrase": {"text": {"query": "red shoe red", "slop": %d}}}}}}""";
+      // Loads the classes.
+      fixture.search(search.formatted(1));
+      ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+      EngineSnapshot snapshot = fixture.createSnapshot();
+      try {
+        ResumableTask<?> task = fixture.startUnscoredSearch(search.formatted(2), snapshot);
+        long maxSliceBytes = 0;
+        for (boolean isFinished = false; !isFinished; ) {
+          long startBytes = threads.getCurrentThreadAllocatedBytes();
+          isFinished = task.run(() -> true);
+          maxSliceBytes =
+              Math.max(maxSliceBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+        }
+        return maxSliceBytes;
+      } finally {
+        snapshot.release();
+      }
     }
   }
 }

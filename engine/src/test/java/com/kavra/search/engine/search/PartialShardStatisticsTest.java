@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountTable;
 import java.io.IOException;
@@ -20,9 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.kavra.search.engine.search.cache.SearchCache;
 
-/** Counts the terms of some partitions of a shard, as the source of a move does during a cutover. */
+/**
+ * Counts the terms of some partitions of a shard, as the source of a move does during a cutover.
+ */
 final class PartialShardStatisticsTest {
   private static final int SEGMENT_DOCUMENT_COUNT = 40_000;
   private static final int BUFFERED_DOCUMENT_COUNT = 100;

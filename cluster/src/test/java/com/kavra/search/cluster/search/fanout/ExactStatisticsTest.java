@@ -1,23 +1,30 @@
 package com.kavra.search.cluster.search.fanout;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node uses the counts of the state that it reads, in an index of millions of documents. */
 final class ExactStatisticsTest {
@@ -115,6 +122,82 @@ final class ExactStatisticsTest {
     assertThat(services.get(node).getExactRoundCount()).isEqualTo(roundCount);
   }
 
+  /**
+   * The queue of a shedding node crosses its target delay many times a second, so one of several
+   * shards often accepts the counting round and refuses the query.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "Each shard decides the admission of each round anew",
+      withExceptions = AssertionError.class)
+  void shardThatHasCountedASearchAcceptsItsQueryJustAboveTheTargetDelay() {
+    ReadNode coordinator = cluster.nodes.getLast();
+    List<ReadNode> replicasOfOneShard = cluster.nodes.subList(3, 6);
+    replicasOfOneShard.forEach(node -> node.overloadDelay = Duration.ofMillis(21));
+
+    CompletableFuture<Boolean> isRefused =
+        startSearch(coordinator, () -> replicasOfOneShard.forEach(node -> node.overloaded = true));
+
+    cluster.simulator.waitFor(isRefused);
+    checkState(replicasOfOneShard.getFirst().overloaded, "the counting round was refused");
+    assertThat(isRefused).isCompletedWithValue(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator remembers a refusal only for a quarter of the replica's queue delay",
+      withExceptions = AssertionError.class)
+  void searchesThatASheddingShardRefusesRarelyStartACountingRound() {
+    for (ReadNode node : cluster.nodes.subList(3, 6)) {
+      node.overloaded = true;
+      node.overloadDelay = Duration.ofMillis(21);
+    }
+    int searchCount = 500;
+    List<CompletableFuture<Boolean>> refusals = new ArrayList<>();
+
+    for (int i = 0; i < searchCount; i++) {
+      refusals.add(startSearch(cluster.nodes.getLast(), () -> {}));
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+
+    checkState(refusals.stream().allMatch(cluster.simulator::waitFor), "a search was answered");
+    assertThat(cluster.nodes.getLast().dispatcher.getMetrics().subRequests().sum())
+        .as("the sub-requests of %d refused searches", searchCount)
+        .isLessThan(searchCount / 10L * getOwningShards().size());
+  }
+
+  /** Runs a counting round, {@code afterCounting} and a query. Yields whether they got a 429. */
+  private CompletableFuture<Boolean> startSearch(ReadNode node, Runnable afterCounting) {
+    return node.dispatcher
+        .runRead(
+            ReadMessages.DEFAULT_TIMEOUT,
+            (scope, map) ->
+                resolveStatistics(node, scope, map)
+                    .thenRun(afterCounting)
+                    .thenCompose(_ -> node.readIndex(scope, map, /* slicesPerShard= */ 1)))
+        .handle(
+            (_, failure) -> {
+              checkState(
+                  failure == null
+                      || (KavraException.unwrap(failure) instanceof KavraException refusal
+                          && refusal.getType() == ErrorType.BUSY),
+                  "expected an answer or a 429, got %s",
+                  failure);
+              return failure != null;
+            });
+  }
+
+  private CompletableFuture<SearchStatistics> resolveStatistics(
+      ReadNode node, ReadScope scope, ClusterMap map) {
+    return services
+        .get(node)
+        .resolveKeys(
+            scope,
+            node.dispatcher.getPlan(map, map.getIndex(ReadCluster.INDEX_ID)),
+            List.of(FakeSearcher.TOKEN_COUNT_KEY),
+            /* mayUseVersion= */ true);
+  }
+
   private void movePartition(PartitionId partition, FakeShard target) {
     cluster.startMove(partition, target).forEach(Runnable::run);
     cluster.nodes.forEach(ReadNode::receiveMap);
@@ -130,13 +213,7 @@ final class ExactStatisticsTest {
     SearchStatistics statistics =
         cluster.simulator.waitFor(
             node.dispatcher.runRead(
-                ReadMessages.DEFAULT_TIMEOUT,
-                (scope, map) ->
-                    service.resolveKeys(
-                        scope,
-                        node.dispatcher.getPlan(map, map.getIndex(ReadCluster.INDEX_ID)),
-                        List.of(FakeSearcher.TOKEN_COUNT_KEY),
-                        /* mayUseVersion= */ true)));
+                ReadMessages.DEFAULT_TIMEOUT, (scope, map) -> resolveStatistics(node, scope, map)));
     List<ShardProgress> shards =
         getOwningShards().stream()
             .map(
