@@ -32,6 +32,8 @@ record StoredFormatFixture(Path directory) {
   private static final String DATA_ARCHIVE = "data.zip";
   private static final String REPOSITORY_ARCHIVE = "repository.zip";
 
+  private static final String RESTORED_SEARCH_PATH = "/restored-listings/_search";
+
   /** A request and its response. The request is a GET if {@code body} is empty, else a POST. */
   record Answer(String path, String body, JsonNode response) {
     static Answer fetch(RestClient client, String path, String body) {
@@ -71,9 +73,21 @@ record StoredFormatFixture(Path directory) {
     extractArchive(DATA_ARCHIVE, node.getDataDirectory());
     cluster.getLocalCluster().start(1);
     for (Answer expected : Json.MAPPER.readValue(getAnswersFile(), Answer[].class)) {
-      assertThat(Answer.fetch(node.getClient(), expected.path(), expected.body()))
-          .isEqualTo(expected);
+      Answer actual = Answer.fetch(node.getClient(), expected.path(), expected.body());
+      if (directory.endsWith("version-4") && expected.path().equals(RESTORED_SEARCH_PATH)) {
+        resetRestoredTerm(actual.response());
+      }
+      assertThat(actual).isEqualTo(expected);
     }
+  }
+
+  /** Release 0.4.0 kept term 1 in a renamed restore, which now gets one new term for all hits. */
+  private static void resetRestoredTerm(JsonNode response) {
+    List<JsonNode> terms = response.findValues("_primary_term");
+    assertThat(terms).allMatch(term -> term.asLong() > 1 && term.equals(terms.getFirst()));
+    response
+        .findParents("_primary_term")
+        .forEach(hit -> ((ObjectNode) hit).put("_primary_term", 1));
   }
 
   void archiveRepository(Path clusterDirectory) throws IOException {

@@ -6,13 +6,11 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.SnapshotJob;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Keeps a name from repeating a pair of {@code _seq_no} and {@code _primary_term}. Each index
@@ -111,26 +109,11 @@ final class PrimaryTerms {
     }
     if (!previous.open()) {
       // The snapshot may be of another cluster, whose names this map does not know.
-      return !next.aliases().isEmpty()
-          || isUsedName(map, next.name(), next)
-          || isRestoredUnderStoredName(map, next);
+      return true;
     }
     Set<String> previousAliases = Set.copyOf(previous.aliases());
     return next.aliases().stream()
         .anyMatch(alias -> !previousAliases.contains(alias) && isUsedName(map, alias, next));
-  }
-
-  private static boolean isRestoredUnderStoredName(ClusterMap map, IndexMetadata index) {
-    return map.getSnapshotJobs().stream()
-        .flatMap(
-            job ->
-                job.task() instanceof SnapshotJob.Restore restore
-                    ? restore.indices().stream()
-                    : Stream.empty())
-        .anyMatch(
-            restored ->
-                restored.definition().id().equals(index.id())
-                    && restored.sourceName().equals(index.name()));
   }
 
   private static boolean isUsedName(ClusterMap map, String name, IndexMetadata index) {

@@ -58,14 +58,18 @@ final class PrimaryTermScenarioTest {
     }
   }
 
-  @Test
-  void clustersWithEqualHistoriesRestoreAnIndexWithDifferentTerms() {
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "renamed"})
+  void clustersWithEqualHistoriesRestoreAnIndexWithDifferentTerms(String name) {
     for (long seed = 1; seed <= 3; seed++) {
-      startCluster(seed);
-      shop.deleteIndex("first");
-      shop.restoreSnapshot(snapshot, "first");
+      shop = ShopFixture.start(seed, /* nodeCount= */ 3);
+      shop.createIndex("plain", /* shardCount= */ 1, /* replicaCount= */ 0);
+      shop.simulator.waitFor(shop.startSnapshot("plain", "plain"));
+      snapshot = shop.awaitSnapshots().getLast();
+      shop.deleteIndex("plain");
+      shop.restoreSnapshot(snapshot, name);
 
-      assertThat(terms.add(writeDocument(ALIAS))).as("a new term with seed %d", seed).isTrue();
+      assertThat(terms.add(writeDocument(name))).as("a new term with seed %d", seed).isTrue();
     }
   }
 
