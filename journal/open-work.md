@@ -4,6 +4,8 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
+- Fixes left to try: majority reads for a live reindex's source; a [move's target that has a field before its source](bug-move-indexes-late-field.md); [a survivor that missed a live reindex](bug-recover-deletes-survivors-reindex-source.md), for which only the texts changed; an [unfinished import on a shard with a majority](bug-recover-drops-partition-in-second-move.md) as a recovery's newest copy.
+- Leads that no tester has tried: a job that is not yet a task and continues across a recovery; a metadata recovery that loses a restore with a term above 10^9; an unreadable log before the finalization, which appears to answer as lost; a script that gets 400 for a field that a stalled change has not published; a remote reindex with `max_docs` that misses a lost page.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health
@@ -11,6 +13,9 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
 - An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
+- Aggregations near the memory of one request [get 429 on idle nodes](bug-oversized-search-gets-429.md), and one that used to fit no longer does. A large reply on the write lane still [closes a full connection](bug-large-reply-closes-connection.md).
+- While a sole voter waits for its seeds, `/_ready` answers 200, and health says only that the group has no leader.
+- A hung disk during a reboot of all three voters stops them until it returns. Draining one of six nodes at 65% of the column limit took over four minutes for 9,600 documents.
 - Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them.
 - The receipts of tasks are in no heap account, and a checkpoint encodes all of them. A task drops its own after each 4 MB.
@@ -24,9 +29,9 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
 - Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
-- Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, an S3 commit across a controller change, a stalled change of analyzers, shrinking at the column limit, and clients that resend scripts after a killed coordinator.
+- Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, clients that resend scripts after a killed coordinator, searches during a stalled finalization, shedding since its last changes, and the limits on tasks and uploads that end nodes.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
-- Weaker tests: only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: `NodeBenchmarkIT` allows any number of shed searches. `LongTextPhraseTest.phraseYieldsBetweenLongTexts` probably never flushes. Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
@@ -77,14 +82,14 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 ## Upgrades
 
 - A roll from 0.3.0 can [delay writes by a second](feature-versions.md#the-roll-as-a-benchmark). The scenario takes 1,150 s, and has reached the finalization only on overloaded cores, so its latency is unmeasured.
-- Untried: `kavra recover` in a mixed cluster, TLS, the systemd steps, a second JDK, and the console's panel.
+- Untried: the systemd steps, a second JDK, and the console's panel.
 
 ## Tests
 
 - Two [histories](fault-testing.md) on an overloaded machine missed the two-minute limit of progress. [Seven tests are weaker](test-review.md) than in 0.3.0.
 - Not run since the last changes to their code: the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
-- Untried: S3 over HTTPS or across a partition, two clusters on one bucket, remote reindexing with TLS or faults, and `kavra recover` during a job.
+- Untried: S3 over HTTPS or across a partition, and remote reindexing with TLS.
 - ICU and Kuromoji were not compared with OpenSearch. No split with search replicas ran under faults on real processes.
 - No test fills the disk of a copy that the planner added.
 - Searchkick and Shopware have not run since geo fields and `composite` were added.

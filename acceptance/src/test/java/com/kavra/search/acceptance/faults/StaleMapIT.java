@@ -54,9 +54,7 @@ final class StaleMapIT {
     variables.put("$repository", repository.toString());
     List<String> lines =
         Resources.readLines(Resources.getResource("stale-map-requests.txt"), UTF_8);
-    try (var cluster =
-            new ProxiedCluster(
-                directory, 3, 0, List.of("path.repo=" + repository, "cluster.repair_delay=1h"));
+    try (var cluster = new ProxiedCluster(directory, 3, 0, List.of("path.repo=" + repository));
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.start();
       RestClient current = cluster.getClients().getFirst();
