@@ -426,4 +426,7 @@ All runs shared one machine with other tests, at a load of up to 110 on 32 cores
 | Later | `RollingUpgradeIT` from 0.3.0, and from an unfinalized 0.4.0 | Passed once each |
 | Later | `RollingUpgradeIT` from 0.4.0, in four parallel series of five | Passed 20 times |
 | Later | 84 scripts of the bugs of 0.2.0, without those of overload | All passed but that of the expelled majority. Those of overload passed in another run, one after a failed set-up. |
+| c1d62483 | Two histories of an independent tester, of 420 and 310 s, with reboots | No violation |
+| 51dc63d1 | The 150 scripts of the bugs of 0.4.0 | All passed |
+| 51dc63d1 | All tests | `RequestLimitsIT.everyEndpointIsBounded` failed, since its only `_reindex` got 500. That copies the first 100 of 3,000 documents, and one with a random id is too large for the dynamic mapping of the copy. Copying such a document gave the same answer. The test now also sends a plain `_reindex`, as for the other endpoints. |
 | Various | Seven histories of independent testers and fixers | Six had no violation; one of them took 119.6 s to settle. The seventh did not settle within 120 s at a load over 100, and had six reports that the tester attributed to the checker, which mishandles a 500 before a later item of the same id. |

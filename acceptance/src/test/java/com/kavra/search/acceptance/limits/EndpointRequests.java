@@ -190,6 +190,7 @@ final class EndpointRequests {
             "POST /data/_search/point_in_time?keep_alive=1s",
             "PUT /data/_doc/plain {}",
             "POST /data/_doc {}",
+            "POST /_reindex {'source': {'index': 'data', 'query': {'ids': {'values': ['1']}}}, 'dest': {'index': 'plain-copy'}}",
             "POST /data/_update/plain {'doc': {}}",
             "DELETE /data/_doc/plain",
             "PUT /data/_create/plain {}",

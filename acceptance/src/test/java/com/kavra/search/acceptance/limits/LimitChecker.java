@@ -174,7 +174,7 @@ final class LimitChecker {
     HttpResponse<String> response = future.join();
     String outcome =
         response.statusCode()
-            + (response.statusCode() < 300 ? "" : " " + Ascii.truncate(response.body(), 250, ""));
+            + (response.statusCode() < 300 ? "" : " " + Ascii.truncate(response.body(), 1000, ""));
     // Another 5xx is a timeout, which a busy machine can cause.
     if (response.body().contains("internal_server_error")) {
       addViolation(request, outcome);
