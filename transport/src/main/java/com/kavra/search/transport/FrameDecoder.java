@@ -46,6 +46,13 @@ abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  /** Frees the chunks of the admitted large frame that is arriving, and skips its other bytes. */
+  final void discardLargeFrame() {
+    completeChunks.clear();
+    chunk = null;
+    isFrameDiscarded = true;
+  }
+
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     Runnable checkHandshake =

@@ -1,5 +1,6 @@
 package com.kavra.search.transport;
 
+import com.kavra.search.model.KavraException;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.model.ErrorType;
@@ -208,17 +209,21 @@ final class InboundConnection extends FrameDecoder {
         : Ascii.truncate(failure.toString(), MAX_LOGGED_CAUSE_CHARS, "...");
   }
 
-  /** The response to a write is the only record of its outcome, so no 503 may replace it. */
+  /** A large response that does not fit the queue fails only its own request. */
   private void sendOutcome(long requestId, Lane lane, BinaryWriter frame) {
-    if (lane != Lane.INTERACTIVE || frame.getSize() <= BinaryWriter.CHUNK_BYTES) {
+    if (frame.getSize() <= BinaryWriter.CHUNK_BYTES) {
       sendResponse(frame);
     } else if (!sendQueue.offer(new Response(frame))) {
+      String message =
+          "the send queue of node %s has no space for a response of %d bytes"
+              .formatted(localHandshake.node(), frame.getSize());
+      // A 503 would deny that a write was applied. After a timeout, its outcome is unknown.
       sendResponse(
           Frames.encodeFailure(
               requestId,
-              ErrorType.UNAVAILABLE.createException(
-                  "the send queue of node %s has no space for a response of %d bytes",
-                  localHandshake.node(), frame.getSize())));
+              lane == Lane.INTERACTIVE
+                  ? new KavraException(ErrorType.UNAVAILABLE, message)
+                  : new TransportException(Reason.TIMEOUT, message)));
     }
   }
 

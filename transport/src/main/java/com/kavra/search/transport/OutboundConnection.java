@@ -51,6 +51,9 @@ final class OutboundConnection {
       CompletableFuture<R> response) {
 
     void complete(BinaryReader reader) {
+      if (response.isDone()) {
+        return;
+      }
       if (reader.getRemainingBytes() > BinaryWriter.CHUNK_BYTES) {
         reader.setChunkListener(new DecodingMeter(reader, responseReserver)::reserveGrowth);
       }
@@ -263,6 +266,9 @@ final class OutboundConnection {
   }
 
   private final class ResponseDecoder extends FrameDecoder {
+    /** The call whose large response is partly received. */
+    private @Nullable Call<?> arrivingCall;
+
     @Override
     void onHandshake(ChannelHandlerContext context, Handshake handshake) {
       if (expectedNode != null && !expectedNode.equals(handshake.node())) {
@@ -282,16 +288,36 @@ final class OutboundConnection {
       }
       try {
         call.responseReserver().accept(frameBytes);
-        return true;
       } catch (KavraException e) {
         writtenCalls.remove(call.requestId());
         call.response().completeExceptionally(e);
         return false;
       }
+      arrivingCall = call;
+      long requestId = call.requestId();
+      var _ =
+          call.response()
+              .exceptionallyAsync(
+                  _ -> {
+                    discardResponse(requestId);
+                    return null;
+                  },
+                  new EventLoopExecutor(eventLoop));
+      return true;
+    }
+
+    /** The sender of a cancelled or expired request no longer reserves the response's chunks. */
+    private void discardResponse(long requestId) {
+      if (arrivingCall != null && arrivingCall.requestId() == requestId) {
+        arrivingCall = null;
+        writtenCalls.remove(requestId);
+        discardLargeFrame();
+      }
     }
 
     @Override
     void onFrame(BinaryReader reader) {
+      arrivingCall = null;
       Call<?> call = writtenCalls.remove(reader.readVarLong());
       if (call == null) {
         return;

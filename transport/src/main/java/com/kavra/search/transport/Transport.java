@@ -31,6 +31,7 @@ public interface Transport {
 
   /**
    * Like {@link #send(NodeId, MessageType, Object, Duration)}, for a response that may be large.
+   * Cancelling the future frees what has arrived of that response.
    *
    * @param responseReserver gets the size of an encoded response of over 64 KB, on an I/O thread,
    *     before that is allocated, and then each further amount that decoding needs. If it throws a

@@ -12,7 +12,10 @@ public final class TransportException extends RuntimeException {
     QUEUE_FULL,
     /** The request was written, and the connection closed before the response arrived. */
     CONNECTION_LOST,
-    /** The request was written, and the timeout elapsed. The handler may still run. */
+    /**
+     * The request was written, and the timeout elapsed or the peer dropped the response. The
+     * handler may have run, or may still run.
+     */
     TIMEOUT,
     /** The handler failed with something other than a {@code KavraException}. */
     HANDLER_FAILED

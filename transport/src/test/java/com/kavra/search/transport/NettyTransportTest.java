@@ -1,5 +1,7 @@
 package com.kavra.search.transport;
 
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -151,6 +153,61 @@ final class NettyTransportTest {
     assertThat(filling.join().length()).isEqualTo(40_000_000);
     assertThat(KavraException.from(getFailure(large))).hasMessageContaining("send queue");
     assertThat(small.join()).isEqualTo("x");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE", "BULK"})
+  void largeResponseBehindAFullSendQueueLeavesOnlyItsOwnOutcomeUnknown(Lane lane)
+      throws IOException {
+    MessageType<String, String> type = new MessageType<>("write", lane, TEXT, TEXT);
+    List<Runnable> completions = new ArrayList<>();
+    startServer(null)
+        .register(
+            type,
+            (_, length) -> {
+              CompletableFuture<String> response = new CompletableFuture<>();
+              completions.add(() -> response.complete("x".repeat(Integer.parseInt(length))));
+              if (completions.size() == 4) {
+                completions.forEach(Runnable::run);
+              }
+              return response;
+            });
+    NettyTransport client = startClient(null);
+
+    CompletableFuture<String> filling = client.send(SERVER, type, "40000000", TIMEOUT);
+    CompletableFuture<String> large = client.send(SERVER, type, "1000000", TIMEOUT);
+    CompletableFuture<String> small = client.send(SERVER, type, "1", TIMEOUT);
+    client.send(SERVER, type, "0", TIMEOUT).join();
+
+    assertThat(filling.join().length()).isEqualTo(40_000_000);
+    assertThat(small.join()).isEqualTo("x");
+    assertThat(getFailure(large))
+        .hasMessageContaining("send queue")
+        .isInstanceOfSatisfying(
+            TransportException.class, error -> assertThat(error.mayHaveBeenDelivered()).isTrue());
+  }
+
+  @Test
+  void skipsALargeResponseThatIsCancelledWhileItArrives() throws IOException {
+    AtomicInteger decodedCount = new AtomicInteger();
+    Codec<String> countingCodec =
+        Codec.of(
+            BinaryWriter::writeString,
+            reader -> {
+              decodedCount.incrementAndGet();
+              return reader.readString();
+            });
+    MessageType<String, String> type = new MessageType<>("counted", TEXT, countingCodec);
+    CompletableFuture<CompletableFuture<String>> sent = new CompletableFuture<>();
+    startServer(null).register(type, (_, text) -> sent.thenApply(_ -> text));
+    NettyTransport client = startClient(null);
+    String text = "x".repeat(5_000_000);
+
+    sent.complete(client.send(SERVER, type, text, TIMEOUT, _ -> sent.join().cancel(false)));
+
+    assertThat(getFailure(sent.join())).isInstanceOf(CancellationException.class);
+    assertThat(client.send(SERVER, type, "y" + text, TIMEOUT).join()).isEqualTo("y" + text);
+    assertThat(decodedCount).hasValue(1);
   }
 
   @Test
