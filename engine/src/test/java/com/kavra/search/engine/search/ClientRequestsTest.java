@@ -249,18 +249,18 @@ class ClientRequestsTest {
         .containsExactly("0", "1");
   }
 
-  /** The second cursor is how JavaScript prints 2^60. The others are longs of another index. */
+  /** The cursors are 2^60, exactly and as JavaScript prints it. */
   @ParameterizedTest
-  @CsvSource({"9007199254740993, 1", "1152921504606847000, 1", "1152921504606846977, 2"})
-  void integerCursorOfADoubleIsRoundedOnlyIfAHitCanShowIt(
-      long cursor, int expectedHitCount, @TempDir Path directory) throws IOException {
+  @CsvSource({"1152921504606846976", "1152921504606847000"})
+  void integerCursorOfADoubleIsRoundedIfNoIndexHasLongs(long cursor, @TempDir Path directory)
+      throws IOException {
     fixture.close();
     fixture = new SearchFixture(directory, "{\"code\": {\"type\": \"double\"}}", "{}");
     fixture.addDocuments("{\"code\": 9007199254740992}", "{\"code\": 1152921504606846976}");
 
     assertThat(
             runSearch("{'sort': {'code': 'desc'}, 'search_after': [%d]}".formatted(cursor)).hits())
-        .hasSize(expectedHitCount);
+        .hasSize(1);
   }
 
   @Test

@@ -141,7 +141,7 @@ record AggregationCompiler(
             new FiltersAggregator(plan, compiled, filters.getBucketCount(), budget);
       }
       case Aggregation.TopHits topHits -> {
-        SortPlan sort = SortPlan.compile(topHits.options(), queries);
+        SortPlan sort = SortPlan.compile(topHits.options(), queries, fallbackFields::hasField);
         QueryPlan query = sort.needsScores() ? scoredQuery.get() : new QueryPlan.All();
         yield (plan, budget, _) -> new TopHitsAggregator(plan, sort, query, indexId, budget);
       }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The aggregated fields that only some indices of a search map. The other indices use these
  * definitions, so that {@code missing}, bounds and keys have one meaning in all partial results. A
- * sort field is listed if only some indices have widened it.
+ * sort field is listed if only some indices have widened it, or if it has integers in only some.
  */
 public record FallbackFields(List<FieldMapping> fields) {
   public static final FallbackFields NONE = new FallbackFields(List.of());
@@ -40,9 +40,9 @@ public record FallbackFields(List<FieldMapping> fields) {
                     streamFieldNames(request.aggregations())
                         .distinct()
                         .flatMap(name -> selectDefinition(name, mappings)),
-                    request.sort().stream()
+                    Stream.concat(request.sort().stream(), streamSortKeys(request.aggregations()))
                         .distinct()
-                        .flatMap(key -> selectPartlyWidenedField(key, mappings)))
+                        .flatMap(key -> selectMixedSortField(key, mappings)))
                 .toList());
   }
 
@@ -75,18 +75,33 @@ public record FallbackFields(List<FieldMapping> fields) {
             .stream();
   }
 
-  private static Stream<FieldMapping> selectPartlyWidenedField(
-      SortKey key, List<Mapping> mappings) {
+  private static Stream<FieldMapping> selectMixedSortField(SortKey key, List<Mapping> mappings) {
     if (!(key instanceof SortKey.Field fieldKey)) {
       return Stream.empty();
     }
-    List<FieldMapping> widened =
+    List<FieldMapping> definitions =
         mappings.stream()
             .map(mapping -> mapping.findField(fieldKey.field()))
             .filter(Objects::nonNull)
-            .filter(LongWidening::isWidened)
             .toList();
-    return widened.size() == mappings.size() ? Stream.empty() : widened.stream().limit(1);
+    List<FieldMapping> widened = definitions.stream().filter(LongWidening::isWidened).toList();
+    if (!widened.isEmpty()) {
+      return widened.size() == mappings.size() ? Stream.empty() : Stream.of(widened.getFirst());
+    }
+    return definitions.stream().anyMatch(field -> field.type().isIntegral())
+        ? definitions.stream()
+            .filter(field -> ValueFormat.forField(field).kind() == ValueFormat.Kind.DECIMAL)
+            .limit(1)
+        : Stream.empty();
+  }
+
+  private static Stream<SortKey> streamSortKeys(List<Aggregation> aggregations) {
+    return aggregations.stream()
+        .flatMap(
+            aggregation ->
+                aggregation instanceof Aggregation.TopHits topHits
+                    ? topHits.options().sort().stream()
+                    : streamSortKeys(aggregation.subAggregations()));
   }
 
   private static Stream<String> streamFieldNames(List<Aggregation> aggregations) {

@@ -139,7 +139,8 @@ public final class ResultMerger {
 
   /**
    * Compares a float with another type by the digits that a response shows, since {@code
-   * search_after} has only those.
+   * search_after} has only those. A long is rounded, as on the nodes of 0.4.0; from feature version
+   * 5, an index shows a long in place of any value for which that would make a false tie.
    */
   private static int compareAsShown(SortValue left, SortValue right) {
     return left.getClass() == right.getClass()
@@ -148,9 +149,11 @@ public final class ResultMerger {
   }
 
   private static SortValue widenAsShown(SortValue value) {
-    return value instanceof SortValue.OfFloat single
-        ? new SortValue.OfDouble(single.getShownValue())
-        : value;
+    return switch (value) {
+      case SortValue.OfFloat single -> new SortValue.OfDouble(single.getShownValue());
+      case SortValue.OfLong(long integer) -> new SortValue.OfDouble((double) integer);
+      default -> value;
+    };
   }
 
   /**

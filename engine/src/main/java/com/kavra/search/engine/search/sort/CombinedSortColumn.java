@@ -45,7 +45,7 @@ public record CombinedSortColumn(
   record LevelFilter(String path, QueryPlan filter) {}
 
   /** Resolves {@code key} for hits in the level of {@code compiler}, or throws a 400. */
-  static CombinedSortColumn compile(FieldMapping field, SortKey.Field key, QueryCompiler compiler) {
+  static CombinedSortColumn compile(FieldMapping field, SortKey.Field key, boolean hasMixedTypes, QueryCompiler compiler) {
     if (!key.mode().isExtreme() && !field.type().isNumeric()) {
       throw ErrorType.INVALID_QUERY.createException(
           "sort [mode] [%s] needs a numeric field, but [%s] is %s",
@@ -56,7 +56,7 @@ public record CombinedSortColumn(
         field.type() == FieldType.SCALED_FLOAT && !key.mode().isExtreme()
             ? new FieldMapping(0, field.name(), FieldType.DOUBLE, FieldOptions.DEFAULTS, null)
             : field;
-    return compile(field, key, FieldSortColumn.create(resultField, key), compiler);
+    return compile(field, key, FieldSortColumn.create(resultField, key, hasMixedTypes), compiler);
   }
 
   /** Combines the values of {@code column}, which have the encoding of {@code field}. */

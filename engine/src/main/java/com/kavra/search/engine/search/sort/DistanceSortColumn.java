@@ -43,7 +43,7 @@ public record DistanceSortColumn(
     DistanceSortColumn column =
         new DistanceSortColumn(
             key.measure(),
-            new NumericSortColumn(distances, order),
+            new NumericSortColumn(distances, order, /* hasMixedTypes= */ false),
             order.mode() == SortKey.Mode.MAX);
     return order.nested() == null && order.mode().isExtreme()
         ? column

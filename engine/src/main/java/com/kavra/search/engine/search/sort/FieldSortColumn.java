@@ -25,9 +25,9 @@ interface FieldSortColumn extends SortColumn {
     SortValue decodeKey(long key);
   }
 
-  static FieldSortColumn create(FieldMapping field, SortKey.Field key) {
+  static FieldSortColumn create(FieldMapping field, SortKey.Field key, boolean hasMixedTypes) {
     return field.type().isNumeric()
-        ? new NumericSortColumn(field, key)
+        ? new NumericSortColumn(field, key, hasMixedTypes)
         : new KeywordSortColumn(field.name(), key);
   }
 

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.sort;
 
+import java.math.BigDecimal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -24,8 +25,15 @@ public final class NumericSortColumn implements FieldSortColumn {
   private final boolean usesMaximum;
   private final long inversion;
   private final long missingValue;
+  private final boolean hasMixedTypes;
 
-  NumericSortColumn(FieldMapping field, SortKey.Field key) {
+  /**
+   * @param hasMixedTypes whether the field has integers in some indices of the search and fractions
+   *     in others. A value beyond 2^53 is then shown as a long, so that every index reads a cursor
+   *     as the same number.
+   */
+  NumericSortColumn(FieldMapping field, SortKey.Field key, boolean hasMixedTypes) {
+    this.hasMixedTypes = hasMixedTypes;
     this.field = field;
     this.usesMaximum = key.mode() == SortKey.Mode.MAX;
     this.inversion = key.descending() ? -1 : 0;
@@ -79,6 +87,11 @@ public final class NumericSortColumn implements FieldSortColumn {
   @Override
   public SortValue parseValue(@Nullable Scalar value) {
     checkArgument(value != null, "expected a value of type %s", field.type());
+    Long integer = hasMixedTypes && !isDate() ? Longs.tryParse(value.asText()) : null;
+    return integer != null ? new SortValue.OfLong(integer) : convertLargeValue(parseForType(value));
+  }
+
+  private SortValue parseForType(Scalar value) {
     String text = value.asText();
     return switch (field.type()) {
       // The value may come from an index in which the field is more precise, so it is not rounded.
@@ -139,10 +152,23 @@ public final class NumericSortColumn implements FieldSortColumn {
             ? Math.copySign(Double.POSITIVE_INFINITY, (double) encoded)
             : field.decodeValue(encoded);
     return switch (field.type()) {
-      case FLOAT -> new SortValue.OfFloat((float) number);
-      case DOUBLE, SCALED_FLOAT -> new SortValue.OfDouble(number);
+      case FLOAT -> convertLargeValue(new SortValue.OfFloat((float) number));
+      case DOUBLE, SCALED_FLOAT -> convertLargeValue(new SortValue.OfDouble(number));
       default -> new SortValue.OfLong(encoded);
     };
+  }
+
+  /** The long has the value's shortest digits, which a client with only doubles also sends back. */
+  private SortValue convertLargeValue(SortValue value) {
+    if (!hasMixedTypes || value instanceof SortValue.OfLong) {
+      return value;
+    }
+    double shown =
+        value instanceof SortValue.OfFloat single ? single.getShownValue() : value.toDouble();
+    if (Math.abs(shown) >= 0x1p53 && Math.abs(shown) < 0x1p63) {
+      return new SortValue.OfLong(BigDecimal.valueOf(shown).longValueExact());
+    }
+    return Math.abs(shown) == 0x1p63 ? new SortValue.OfLong((long) shown) : value;
   }
 
   private final class ColumnReader implements FieldReader {

@@ -17,7 +17,6 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,11 +52,11 @@ public record SortPlan(
   /**
    * Like {@link #compile(SearchRequest, QueryCompiler)}, for one of several indices.
    *
-   * @param isWidenedInPart accepts a widened field if another index of the search has not widened
-   *     it
+   * @param hasMixedTypes accepts a field that has integers in only some indices of the search, or
+   *     that only some have widened
    */
   public static SortPlan compile(
-      SearchRequest request, QueryCompiler compiler, Predicate<FieldMapping> isWidenedInPart) {
+      SearchRequest request, QueryCompiler compiler, Predicate<FieldMapping> hasMixedTypes) {
     List<SortKey> keys = request.sort().isEmpty() ? List.of(BY_RELEVANCE) : request.sort();
     List<SortColumn> columns = new ArrayList<>(keys.size());
     List<SortValue> searchAfter = new ArrayList<>();
@@ -65,12 +64,12 @@ public record SortPlan(
     for (SortKey key : keys) {
       needsScores |= key instanceof SortKey.Score;
       try {
-        SortColumn column = createColumn(key, compiler);
+        SortColumn column = createColumn(key, compiler, hasMixedTypes);
         if (!request.searchAfter().isEmpty()) {
           SortValue value =
               parseSearchAfter(
                   column, request.searchAfter().get(columns.size()), compiler.getFeatureVersion());
-          searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), isWidenedInPart));
+          searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), hasMixedTypes));
         }
         if (column instanceof ScriptSortColumn scripted) {
           needsScores |= scripted.script().readsScore();
@@ -132,13 +131,6 @@ public record SortPlan(
       SortColumn column, @Nullable Scalar value, FeatureVersion version) {
     try {
       SortValue parsed = column.parseValue(value);
-      if (version.isAtLeast(FeatureVersion.V5)
-          && value instanceof Scalar.Integral(long integer)
-          && parsed instanceof SortValue.OfDouble(double rounded)
-          && !isRenderingOf(integer, rounded)) {
-        // The cursor is the long of another index, and rounding it would make a false tie.
-        return new SortValue.OfLong(integer);
-      }
       Long millis = value instanceof Scalar.Text ? Longs.tryParse(value.asText()) : null;
       // Under epoch_second, the milliseconds of a hit as a string would be a far later date.
       return millis != null
@@ -162,31 +154,24 @@ public record SortPlan(
     }
   }
 
-  /** Clients print a double either exactly or with its shortest digits. */
-  private static boolean isRenderingOf(long integer, double number) {
-    BigDecimal decimal = BigDecimal.valueOf(integer);
-    return decimal.compareTo(new BigDecimal(number)) == 0
-        || decimal.compareTo(BigDecimal.valueOf(number)) == 0;
-  }
-
   /**
    * A page from before a widening shows a missing value as the highest or lowest long. So does a
    * hit of an index that still has a long, and that precedes the missing values of this index.
    */
   private static SortValue widenMissingValue(
-      SortValue value, SortKey key, Mapping mapping, Predicate<FieldMapping> isWidenedInPart) {
+      SortValue value, SortKey key, Mapping mapping, Predicate<FieldMapping> hasMixedTypes) {
     if (Math.abs(value.toDouble()) != 0x1p63
         || !(key instanceof SortKey.Field fieldKey)
         || fieldKey.missingValue() != null) {
       return value;
     }
     FieldMapping field = mapping.findField(fieldKey.field());
-    return field != null && LongWidening.isWidened(field) && !isWidenedInPart.test(field)
+    return field != null && LongWidening.isWidened(field) && !hasMixedTypes.test(field)
         ? new SortValue.OfDouble(Math.copySign(Double.POSITIVE_INFINITY, value.toDouble()))
         : value;
   }
 
-  private static SortColumn createColumn(SortKey key, QueryCompiler compiler) {
+  private static SortColumn createColumn(SortKey key, QueryCompiler compiler, Predicate<FieldMapping> hasMixedTypes) {
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
@@ -197,9 +182,11 @@ public record SortPlan(
       case SortKey.Field fieldKey -> {
         FieldMapping field = resolveField(fieldKey, compiler.getMapping());
         checkHasDocValues(field);
+        boolean isMixed =
+            compiler.getFeatureVersion().isAtLeast(FeatureVersion.V5) && hasMixedTypes.test(field);
         yield fieldKey.nested() == null && fieldKey.mode().isExtreme()
-            ? FieldSortColumn.create(field, fieldKey)
-            : CombinedSortColumn.compile(field, fieldKey, compiler);
+            ? FieldSortColumn.create(field, fieldKey, isMixed)
+            : CombinedSortColumn.compile(field, fieldKey, isMixed, compiler);
       }
     };
   }

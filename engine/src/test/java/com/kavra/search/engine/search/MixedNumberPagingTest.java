@@ -1,0 +1,155 @@
+package com.kavra.search.engine.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
+import com.kavra.search.engine.search.result.QueryResult;
+import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.ResultMerger;
+import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SearchRequestParser;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** {@code search_after} over indices in which the sort field has different numeric types. */
+final class MixedNumberPagingTest {
+  private static final String MAPPING =
+      "{'code': {'type': '%s'}, 'group': {'type': 'long'}, 'rank': {'type': 'long'}}";
+
+  @TempDir private Path directory;
+  private final List<SearchFixture> indices = new ArrayList<>();
+
+  @AfterEach
+  void closeIndices() {
+    indices.forEach(SearchFixture::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"double, false", "double, true", "float, false", "float, true"})
+  void pagesOfOneHitEqualOnePage(String floatingType, boolean sendsStrings) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Long> codes = new ArrayList<>(List.of(Long.MAX_VALUE, Long.MAX_VALUE - 1));
+    for (long base : new long[] {1L << 40, 1L << 53, 1L << 60, -1L << 60, random.nextLong()}) {
+      long shownDouble = new BigDecimal(Double.toString((double) base)).longValueExact();
+      long shownFloat = new BigDecimal(Float.toString((float) base)).longValueExact();
+      codes.addAll(List.of(base - 1, base, base + 1, shownDouble, shownDouble + 1, shownFloat));
+    }
+    for (String type : List.of("long", floatingType)) {
+      SearchFixture index = createIndex(type, FeatureVersion.LATEST);
+      codes.forEach(code -> addDocument(index, code, random.nextLong()));
+    }
+
+    for (String prefix : List.of("", "'group', ")) {
+      for (String order : List.of("asc", "desc")) {
+        assertCompletePages(
+            "%s{'code': '%s'}, 'rank'".formatted(prefix, order),
+            2 * codes.size(),
+            value -> sendsStrings ? "'" + formatNumber(value) + "'" : formatNumber(value));
+      }
+    }
+  }
+
+  /** Nodes of 0.4.0 round the long, so merges and cursors on the others must do the same. */
+  @Test
+  void longTiesWithItsNearestDoubleBeforeTheFinalization() throws IOException {
+    addDocument(createIndex("long", FeatureVersion.V4), (1L << 53) + 1, /* rank= */ 1);
+    addDocument(createIndex("double", FeatureVersion.V4), 1L << 53, /* rank= */ 2);
+
+    assertCompletePages("'group', 'code', 'rank'", 2, MixedNumberPagingTest::formatNumber);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nodes of 0.4.0 round a long in a merge, but not in the first key of a cursor",
+      withExceptions = AssertionError.class)
+  void pagesAreCompleteBeforeTheFinalization() throws IOException {
+    addDocument(createIndex("long", FeatureVersion.V4), (1L << 53) + 1, /* rank= */ 2);
+    addDocument(createIndex("double", FeatureVersion.V4), 1L << 53, /* rank= */ 1);
+
+    assertCompletePages("{'code': 'desc'}, 'rank'", 2, MixedNumberPagingTest::formatNumber);
+  }
+
+  private SearchFixture createIndex(String type, FeatureVersion version) throws IOException {
+    SearchFixture index =
+        new SearchFixture(
+            Files.createDirectory(directory.resolve(type)),
+            MAPPING.formatted(type).replace('\'', '"'),
+            "{}");
+    index.setSearchFeatureVersion(version);
+    indices.add(index);
+    return index;
+  }
+
+  private static void addDocument(SearchFixture index, long code, long rank) {
+    index.addDocuments("{\"code\": %d, \"group\": 0, \"rank\": %d}".formatted(code, rank));
+  }
+
+  private void assertCompletePages(
+      String sortKeys, int documentCount, Function<SortValue, String> formatter) {
+    List<RankedHit> expected = searchIndices("{'size': 1000, 'sort': [%s]}".formatted(sortKeys));
+    List<RankedHit> paged = new ArrayList<>();
+    List<RankedHit> page = searchIndices("{'size': 1, 'sort': [%s]}".formatted(sortKeys));
+    while (!page.isEmpty() && paged.size() <= documentCount) {
+      paged.addAll(page);
+      List<String> cursor = page.getFirst().sortValues().stream().map(formatter).toList();
+      page =
+          searchIndices("{'size': 1, 'sort': [%s], 'search_after': %s}".formatted(sortKeys, cursor));
+    }
+
+    assertThat(expected).hasSize(documentCount);
+    assertThat(Lists.transform(paged, RankedHit::sortValues))
+        .as(sortKeys)
+        .isEqualTo(Lists.transform(expected, RankedHit::sortValues));
+  }
+
+  private List<RankedHit> searchIndices(String json) {
+    SearchRequest request = SearchRequestParser.parse(json.replace('\'', '"').getBytes(UTF_8));
+    FallbackFields fallbackFields =
+        FallbackFields.selectFields(
+            request, Lists.transform(indices, index -> index.getSchema().mapping()));
+    List<QueryResult> results = new ArrayList<>();
+    for (SearchFixture index : indices) {
+      CompiledSearch search =
+          CompiledSearch.compile(
+              request, new IndexId(results.size()), index.getSchema(), fallbackFields, 0);
+      SearchScope scope =
+          new SearchScope(SearchScope.ALL_PARTITIONS, request.trackTotalHitsUpTo(), false);
+      EngineSnapshot snapshot = index.createSnapshot();
+      try {
+        results.add(
+            new LeafSearcher(index.getCache())
+                .startSearch(search, new long[0], snapshot, scope)
+                .runToCompletion());
+      } finally {
+        snapshot.release();
+      }
+    }
+    return new ResultMerger(request).merge(results).hits();
+  }
+
+  private static String formatNumber(SortValue value) {
+    return switch (value) {
+      case SortValue.OfLong(long number) -> Long.toString(number);
+      case SortValue.OfFloat(float number) -> Float.toString(number);
+      default -> Double.toString(value.toDouble());
+    };
+  }
+}
