@@ -29,6 +29,7 @@ Neither status is 503, which the official clients send to another node. The coun
 
 - Without the delay, ordinary faults failed the live reindex in three of four seeds of `historyIsRightUnderRandomFaults`. An attempt counts only after its delay, so faults in quick succession count once.
 - A controller that answered again no longer counted. It had restarted, and the change reached a third one.
+- To keep a majority of three voters, a read stopped after the first loss. In a second variant it waited for a replica that it could use without that risk. Both passed `searchLeavesAMajorityOfThreeVoters`, and both gave 429 in `searchSurvivesTheCrashOfOneOfThreeVoters`. The two tests are the same run until a second voter has the search, so no rule of the coordinator passes both.
 
 ## Cost
 
@@ -36,7 +37,7 @@ Two ordinary faults in succession can fail a long search, its task, or a slow ch
 
 ## Limits
 
-- Two of three voters are a majority, so the group is unavailable until one restarts. The coordinator sees the same messages whether the search or a kill has ended the first node. Sparing the second voter would therefore fail, or delay until a restart, the running searches of every node that is killed.
+- Two of three voters are a majority, so the group is unavailable until one restarts. The coordinator sees the same messages whether the search or a kill has ended the first node. Sparing the second voter would therefore fail, or delay until a restart, the running searches of every node that is killed. A last message from the exiting node would come too late: a full heap first stalls it for seconds, and the hedge has then started on the second voter.
 - A read that ends its coordinator, or a node within the 8 ms before the first probe, is not counted.
 
 ## Test

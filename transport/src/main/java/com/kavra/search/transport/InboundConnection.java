@@ -1,9 +1,9 @@
 package com.kavra.search.transport;
 
-import com.kavra.search.model.KavraException;
 import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;

@@ -111,7 +111,8 @@ final class MixedNumberPagingTest {
       paged.addAll(page);
       List<String> cursor = page.getFirst().sortValues().stream().map(formatter).toList();
       page =
-          searchIndices("{'size': 1, 'sort': [%s], 'search_after': %s}".formatted(sortKeys, cursor));
+          searchIndices(
+              "{'size': 1, 'sort': [%s], 'search_after': %s}".formatted(sortKeys, cursor));
     }
 
     assertThat(expected).hasSize(documentCount);

@@ -156,13 +156,7 @@ final class CrashSpreadScenarioTest {
       value = "the first loss looks like any other crash, so the search goes to a second voter",
       withExceptions = AssertionError.class)
   void searchLeavesAMajorityOfThreeVoters() {
-    SimulatedCluster cluster = SimulatedCluster.start(1, 8, SimulationSettings.DEFAULT);
-    NodeClient.connectToController(cluster)
-        .createIndex(
-            INDEX_NAME,
-            "{'partitions_per_generation': 1, 'number_of_replicas': 2}",
-            Listing.MAPPING);
-    cluster.waitUntilSettled();
+    SimulatedCluster cluster = startCluster(/* copyCount= */ 3);
     Set<SimulatedNode> affectedNodes =
         interceptSearches(cluster, Integer.MAX_VALUE, SimulatedNode::crash);
     NodeClient client = connectOutsideShard(cluster);
@@ -170,6 +164,17 @@ final class CrashSpreadScenarioTest {
     client.awaitStatus(client.startSearch(INDEX_NAME));
 
     assertThat(affectedNodes).as("voters that the search ended").hasSize(1);
+  }
+
+  /** Until a second voter runs the search, this is the run of the expected failure above. */
+  @Test
+  void searchSurvivesTheCrashOfOneOfThreeVoters() {
+    SimulatedCluster cluster = startCluster(/* copyCount= */ 3);
+    Set<SimulatedNode> affectedNodes = interceptSearches(cluster, 1, SimulatedNode::crash);
+    NodeClient client = connectOutsideShard(cluster);
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX_NAME))).isEqualTo(200);
+    assertThat(affectedNodes).hasSize(1);
   }
 
   @Test
@@ -236,11 +241,15 @@ final class CrashSpreadScenarioTest {
 
   /** Seven voters keep their majority after three losses. */
   private static SimulatedCluster startClusterWithSevenCopies() {
+    return startCluster(/* copyCount= */ 7);
+  }
+
+  private static SimulatedCluster startCluster(int copyCount) {
     SimulatedCluster cluster = SimulatedCluster.start(1, 8, SimulationSettings.DEFAULT);
     NodeClient.connectToController(cluster)
         .createIndex(
             INDEX_NAME,
-            "{'partitions_per_generation': 1, 'number_of_replicas': 6}",
+            "{'partitions_per_generation': 1, 'number_of_replicas': %d}".formatted(copyCount - 1),
             Listing.MAPPING);
     cluster.waitUntilSettled();
     return cluster;

@@ -45,7 +45,8 @@ public record CombinedSortColumn(
   record LevelFilter(String path, QueryPlan filter) {}
 
   /** Resolves {@code key} for hits in the level of {@code compiler}, or throws a 400. */
-  static CombinedSortColumn compile(FieldMapping field, SortKey.Field key, boolean hasMixedTypes, QueryCompiler compiler) {
+  static CombinedSortColumn compile(
+      FieldMapping field, SortKey.Field key, boolean hasMixedTypes, QueryCompiler compiler) {
     if (!key.mode().isExtreme() && !field.type().isNumeric()) {
       throw ErrorType.INVALID_QUERY.createException(
           "sort [mode] [%s] needs a numeric field, but [%s] is %s",

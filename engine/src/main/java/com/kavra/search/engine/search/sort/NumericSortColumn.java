@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.sort;
 
-import java.math.BigDecimal;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -12,6 +11,7 @@ import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;

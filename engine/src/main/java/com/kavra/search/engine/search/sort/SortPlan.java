@@ -171,7 +171,8 @@ public record SortPlan(
         : value;
   }
 
-  private static SortColumn createColumn(SortKey key, QueryCompiler compiler, Predicate<FieldMapping> hasMixedTypes) {
+  private static SortColumn createColumn(
+      SortKey key, QueryCompiler compiler, Predicate<FieldMapping> hasMixedTypes) {
     return switch (key) {
       case SortKey.Score score -> new ScoreColumn(score.descending());
       case SortKey.Doc doc -> new TieKeyColumn(doc.descending());
