@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RemoteScrollTest`: `partialPageIsRetryableOnlyBeforeTheScrollHasBegun` and `scrollOfASnapshotMustReturnItsTotal`.
+
+**With `max_docs`.** A job that stops at `max_docs` never compares with the total, so it does not notice a page that was lost behind a 429. That is no wrong answer: the request cannot sort, so any `max_docs` matches are right, and a scroll that ends before them fails the job. `RemoteScrollTest.jobThatLosesAPageCopiesMaxDocsOrFails` shows both.

@@ -25,7 +25,7 @@ If the owner is unreachable or has restarted, a node takes the next attempt, and
 A job whose client waits does all this from its first write, and keeps its checkpoints in memory. After a second a timer registers the last one, if a controller answers.
 At most 160 such jobs run in a cluster, so that a shard evicts no running job; further ones register first. Past 32 jobs on a node, or without room in the map, a job writes without tags until it can register at a checkpoint.
 
-A checkpoint follows each second or 4 MB of receipts. A task's searches are in the expensive class, and its writes are batch writes.
+A checkpoint follows each second, and when the receipts fill the job's [share](../bug-task-receipts-unbounded.md). A task's searches are in the expensive class, and its writes are batch writes.
 
 ## Live reindexing
 

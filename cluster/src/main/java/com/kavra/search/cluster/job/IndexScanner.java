@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +31,17 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
   private static final Codec<UsedStatistics> STATISTICS_CODEC =
       Codec.ofRecord(UsedStatistics.class);
 
-  private record Target(JobIndex index, boolean isBatchWork) implements IndexTarget {
+  private record Target(JobIndex index, boolean isBatchWork, @Nullable DistinctReplicas replicas)
+      implements IndexTarget {
+    Target(JobIndex index, boolean isBatchWork) {
+      this(index, isBatchWork, /* replicas= */ null);
+    }
+
+    @Override
+    public @Nullable DistinctReplicas findDistinctReplicas() {
+      return replicas;
+    }
+
     @Override
     public String expression() {
       return index.name();
@@ -69,7 +80,12 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
   }
 
   CompletableFuture<Long> countMatches(JobIndex index, MemoryAccount account) {
-    return countMatches(new Target(index, /* isBatchWork= */ false), account)
+    return countMatches(index, /* replicas= */ null, account);
+  }
+
+  CompletableFuture<Long> countMatches(
+      JobIndex index, @Nullable DistinctReplicas replicas, MemoryAccount account) {
+    return countMatches(new Target(index, /* isBatchWork= */ false, replicas), account)
         .thenApply(Matches::count);
   }
 

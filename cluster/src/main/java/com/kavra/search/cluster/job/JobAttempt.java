@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -44,11 +45,6 @@ final class JobAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobAttempt.class);
   private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Bounds the heap of the receipts that all shards together keep between two checkpoints. */
-  private static final long MAX_RECEIPT_BYTES = 4 << 20;
-
-  private static final int RECEIPT_OVERHEAD_BYTES = 128;
-
   /** How soon a throttled job notices a cancellation or a new rate. */
   private static final long THROTTLE_POLL_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -77,6 +73,7 @@ final class JobAttempt {
   final JobContext context;
   final JobPlan plan;
   final IndexScanner scanner;
+  final ReceiptBudget receipts = new ReceiptBudget(this);
   JobCursor cursor;
   @Nullable List<ChangePosition> changePositions;
   boolean hasOpenedShards;
@@ -88,12 +85,14 @@ final class JobAttempt {
   private final Start start;
   private final JobRegistration registration;
 
+  /** Null if the job was a task before this attempt, so that a recovery cancels it. */
+  private final @Nullable RecoveryDetector recoveryDetector;
+
   /** Where the next attempt would start. Only this node has it until the registration. */
   private JobProgress storedProgress;
 
   private long checkpointNumber;
   private long checkpointNanos;
-  private long receiptBytes;
   private long throttledNanos;
   private int batchSize;
   private long nextRegistrationNanos;
@@ -114,7 +113,9 @@ final class JobAttempt {
     throttledNanos = TimeUnit.MILLISECONDS.toNanos(progress.getCount(JobCounter.THROTTLED_MILLIS));
     batchSize = plan.request().batchSize();
     nextRegistrationNanos = checkpointNanos;
-    registration = new JobRegistration(this, start == Start.REGISTERED || start == Start.RESUMED);
+    boolean isTask = start == Start.REGISTERED || start == Start.RESUMED;
+    registration = new JobRegistration(this, isTask);
+    recoveryDetector = isTask ? null : new RecoveryDetector(context.mapSource().getMap(), plan);
   }
 
   /** Returns the job as this attempt found it. */
@@ -171,7 +172,14 @@ final class JobAttempt {
 
   /** Returns whether even the current batch is not to be finished. */
   boolean isInterrupted() {
-    return getLatestState().isCancelled() || completion.isDone();
+    return getLatestState().isCancelled() || completion.isDone() || hasMissedRecovery();
+  }
+
+  /** Returns whether a recovery may have lost writes of the job, and has not cancelled it. */
+  boolean hasMissedRecovery() {
+    return recoveryDetector != null
+        && recoveryDetector.detectRecovery(context.mapSource().getMap())
+        && !getLatestState().isCancelled();
   }
 
   /**
@@ -201,6 +209,13 @@ final class JobAttempt {
   /** Ends this attempt at once, so that the next one starts from the last checkpoint. */
   void abandonAttempt(String reason) {
     completion.completeExceptionally(new KavraException(ErrorType.JOB_SUPERSEDED, reason));
+  }
+
+  /** Completes once this node's map has the cancellation. */
+  CompletableFuture<Void> cancelJob(CancellationCause cause) {
+    FeatureVersion version = context.mapSource().getMap().getFeatureVersion();
+    JobChange change = new JobChange.Cancel(job.id(), cause.toStoredForm(version));
+    return callWithRetries(() -> context.admin().changeJob(change));
   }
 
   /** Repeats {@code operation} while it fails with an error that {@link RetryPolicy} accepts. */
@@ -239,7 +254,6 @@ final class JobAttempt {
 
   /** Waits until at most {@code maxPauseNanos} after {@code startNanos}. */
   CompletableFuture<Void> finishBatch(long startNanos, List<String> ids, long maxPauseNanos) {
-    ids.forEach(id -> receiptBytes += RECEIPT_OVERHEAD_BYTES + 2L * id.length());
     LongSupplier remainingNanos =
         () -> {
           double rate = getLatestState().requestsPerSecond();
@@ -251,8 +265,7 @@ final class JobAttempt {
                       - (getNanos() - startNanos));
         };
     boolean isCheckpointDue =
-        receiptBytes >= MAX_RECEIPT_BYTES
-            || getCount(JobCounter.LOST_ATTEMPTS) > 0
+        getCount(JobCounter.LOST_ATTEMPTS) > 0
             || remainingNanos.getAsLong()
                 >= CHECKPOINT_INTERVAL_NANOS - (getNanos() - checkpointNanos);
     return (isCheckpointDue ? storeCheckpoint() : CompletableFuture.allOf())
@@ -271,7 +284,7 @@ final class JobAttempt {
   /** Does nothing for a stopping job, whose cursor may have passed unwritten documents. */
   CompletableFuture<Void> storeCheckpoint() {
     checkpointNanos = getNanos();
-    receiptBytes = 0;
+    receipts.releaseAll();
     if (shouldStop()) {
       return completedFuture(null);
     }
@@ -374,6 +387,11 @@ final class JobAttempt {
     KavraException error = failure == null ? null : KavraException.from(failure);
     if (error != null && error.getType() == ErrorType.JOB_SUPERSEDED) {
       throw error;
+    }
+    if (error == null && hasMissedRecovery()) {
+      error =
+          ErrorType.UNAVAILABLE.createException(
+              "a recovery from a lost majority may have lost the progress of the job; start it again");
     }
     if (error != null && error.getType() == ErrorType.INTERNAL) {
       LOGGER.warn("Task [{}] failed", job.getTaskId(), error);

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.job;
 
+import com.kavra.search.cluster.search.get.GetService;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.AsyncSteps;
@@ -36,6 +37,7 @@ public record JobContext(
     ClusterAdmin admin,
     ShardClient shardClient,
     SearchCoordinator searches,
+    GetService gets,
     ChangeFeed changeFeed,
     Writer writer,
     MemoryBudget memoryBudget) {

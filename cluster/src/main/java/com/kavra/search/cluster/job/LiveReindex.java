@@ -48,8 +48,8 @@ import java.util.stream.Stream;
  * SWEEPING  -> FOLLOWING  after the last document
  * </pre>
  *
- * <p>The copies of the source are compared before the first read, since a copy that was read may be
- * lost later, and again before the cutover.
+ * <p>{@link SourceReader} confirms what it reads on a second replica. The copies of the source are
+ * also compared before the first read and before the cutover.
  */
 final class LiveReindex {
   /** Far below the retention of tombstones. A round reads every {@code _seq_no} of the source. */
@@ -73,11 +73,15 @@ final class LiveReindex {
   private final JobContext context;
   private final JobIndex source;
   private final JobIndex destination;
+  private final SourceReader reader;
   private final JobWriter writer;
   private SourceComparison finalComparison;
   private long lastRoundEndNanos;
 
-  /** The duration of the last round, or the maximum if it has left changes unread. */
+  /**
+   * The duration of the last round, or the maximum if it has left changes unread. It omits the scan
+   * of the second replicas, which would halve the size of the sources that reach a cutover.
+   */
   private long lastRoundNanos = Long.MAX_VALUE;
 
   private boolean isSwapRecorded;
@@ -90,6 +94,7 @@ final class LiveReindex {
     context = attempt.context;
     source = attempt.plan.sources().getFirst();
     destination = requireNonNull(attempt.plan.destination());
+    reader = new SourceReader(attempt, source);
     writer = new JobWriter(attempt, destination);
     finalComparison = new SourceComparison(attempt, source);
     lastRoundEndNanos = attempt.getNanos();
@@ -221,23 +226,20 @@ final class LiveReindex {
     long startNanos = attempt.getNanos();
     return context.callWithAccount(
         account ->
-            attempt
-                .readWithRetries(
-                    account,
-                    () ->
-                        context.changeFeed().readChanges(source, attempt.changePositions, account))
+            reader
+                .readChanges(account)
                 .thenCompose(
-                    changes ->
+                    read ->
                         new JobWriter(attempt, source)
                             .openShards()
-                            .thenCompose(_ -> applyRevisions(changes.revisions()))
+                            .thenCompose(_ -> applyRevisions(read.changes().revisions()))
                             .thenRun(
                                 () -> {
-                                  attempt.changePositions = changes.positions();
+                                  attempt.changePositions = read.changes().positions();
                                   lastRoundEndNanos = attempt.getNanos();
                                   lastRoundNanos =
-                                      changes.isComplete()
-                                          ? lastRoundEndNanos - startNanos
+                                      read.changes().isComplete()
+                                          ? lastRoundEndNanos - startNanos - read.confirmationNanos()
                                           : Long.MAX_VALUE;
                                 })));
   }
@@ -269,53 +271,17 @@ final class LiveReindex {
         });
   }
 
-  /**
-   * Reads {@code ids} by GET, which also returns what the mapping excludes from {@code _source}.
-   */
   private CompletableFuture<Void> copyDocuments(
       List<String> ids,
       boolean isBatchWork,
       Function<GetResult, Optional<JobWriter.Write>> writeFactory) {
-    Deque<String> remaining = new ArrayDeque<>(ids);
-    return context.repeatUntil(
-        () -> remaining.isEmpty() || attempt.shouldStop(),
-        () ->
-            context.callWithAccount(
-                account ->
-                    attempt
-                        .readWithRetries(
-                            account,
-                            () ->
-                                readDocuments(
-                                    remaining.stream().limit(attempt.getBatchSize()), account))
-                        .thenCompose(
-                            documents -> {
-                              documents.forEach(_ -> remaining.remove());
-                              attempt.incrementCount(JobCounter.BATCHES);
-                              return writeDocuments(
-                                  documents.stream()
-                                      .map(writeFactory)
-                                      .flatMap(Optional::stream)
-                                      .toList(),
-                                  isBatchWork);
-                            })));
-  }
-
-  private CompletableFuture<List<GetResult>> readDocuments(
-      Stream<String> ids, MemoryAccount account) {
-    return context
-        .searches()
-        .getDocuments(
-            ids.map(id -> new GetRequest(source.name(), id)).toList(), IndexScope.ALL, account)
-        .thenApply(
-            results -> {
-              for (GetResult result : results) {
-                if (result instanceof GetResult.Failed failed) {
-                  throw failed.error();
-                }
-              }
-              return results;
-            });
+    return reader.readDocuments(
+        ids,
+        documents -> {
+          attempt.incrementCount(JobCounter.BATCHES);
+          return writeDocuments(
+              documents.stream().map(writeFactory).flatMap(Optional::stream).toList(), isBatchWork);
+        });
   }
 
   private CompletableFuture<Void> writeDocuments(
@@ -367,12 +333,18 @@ final class LiveReindex {
   private CompletableFuture<Void> swapIfCountsAgree() {
     Job job = attempt.getJob();
     return countDocuments(destination)
-        .thenCombine(countDocuments(source), Math::subtractExact)
+        .thenCombine(
+            reader.countDocuments(),
+            (destinationCount, sourceCount) -> sourceCount.map(count -> destinationCount - count))
         .thenCompose(
-            surplusCount -> {
+            surplus -> {
+              if (surplus.isEmpty()) {
+                return completedFuture(null);
+              }
+              long surplusCount = surplus.get();
               if (surplusCount < 0) {
                 throw ErrorType.VERSION_CONFLICT.createException(
-                    "index [%s] lacks %d documents, which another client has deleted from it",
+                    "index [%s] lacks %d documents, which another client has deleted from it, or which a copy of the source lacked",
                     destination.name(), -surplusCount);
               }
               if (surplusCount > 0) {

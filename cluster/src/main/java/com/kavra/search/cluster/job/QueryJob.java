@@ -108,10 +108,7 @@ final class QueryJob {
             Multimaps.asMap(Multimaps.index(page, document -> seenIds.add(document.id(), 1)))
                 .values());
     return context.repeatUntil(
-        batches::isEmpty,
-        () ->
-            writePage(batches.remove(), writer)
-                .thenRun(() -> attempt.cursor = new JobCursor(attempt.cursor.stage() + 1, null)));
+        batches::isEmpty, () -> writePage(batches.remove(), writer));
   }
 
   private CompletableFuture<Void> collectReceipts() {
@@ -190,9 +187,32 @@ final class QueryJob {
             batch.add(remaining.remove());
           }
           return context.repeatUntil(
-              () -> batch.isEmpty() || attempt.isInterrupted(),
-              () -> context.callWithAccount(account -> writeSlice(batch, writer, account)));
+              () -> batch.isEmpty() || attempt.shouldStop(), () -> writePrefix(batch, writer));
         });
+  }
+
+  /** Removes from {@code batch} the documents whose receipts fit, and moves the cursor past them. */
+  private CompletableFuture<Void> writePrefix(List<FetchedDocument> batch, JobWriter writer) {
+    return attempt
+        .receipts
+        .reservePrefix(batch)
+        .thenCompose(
+            prefix -> {
+              batch.subList(0, prefix.size()).clear();
+              List<FetchedDocument> remaining = new ArrayList<>(prefix);
+              return context
+                  .repeatUntil(
+                      () -> remaining.isEmpty() || attempt.isInterrupted(),
+                      () ->
+                          context.callWithAccount(account -> writeSlice(remaining, writer, account)))
+                  .thenRun(() -> advanceCursor(prefix.getLast().id()));
+            });
+  }
+
+  private void advanceCursor(String lastId) {
+    int stage = attempt.cursor.stage();
+    attempt.cursor = plan.isRemote() ? new JobCursor(stage + 1, null) : new JobCursor(stage, lastId);
+    countEarlierResults(attempt.cursor::hasPassed);
   }
 
   /** Removes at least one document from {@code batch}, and writes it. */

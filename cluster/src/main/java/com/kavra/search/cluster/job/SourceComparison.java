@@ -61,13 +61,7 @@ final class SourceComparison {
       isComplete = listRemainingShards().isEmpty();
       return completedFuture(null);
     }
-    FeatureVersion version = attempt.context.mapSource().getMap().getFeatureVersion();
-    return attempt
-        .context
-        .admin()
-        .changeJob(
-            new JobChange.Cancel(
-                attempt.getJob().id(), CancellationCause.DIFFERING_COPIES.toStoredForm(version)));
+    return attempt.cancelJob(CancellationCause.DIFFERING_COPIES);
   }
 
   private List<ShardInfo> listRemainingShards() {

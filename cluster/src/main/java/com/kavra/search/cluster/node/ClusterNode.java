@@ -235,6 +235,7 @@ public final class ClusterNode {
                 admin,
                 shardClient,
                 searchService,
+                searchService.getGetService(),
                 searchService.getChangeFeed(),
                 writeCoordinator::write,
                 resources.scheduler().getMemoryBudget()),

@@ -100,6 +100,10 @@ public final class SearchService implements SearchCoordinator {
     return queries.getPointsInTime();
   }
 
+  GetService getGetService() {
+    return gets;
+  }
+
   ChangeFeed getChangeFeed() {
     return changeFeed;
   }

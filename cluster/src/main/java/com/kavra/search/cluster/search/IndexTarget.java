@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search;
 
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
@@ -44,6 +45,11 @@ public interface IndexTarget {
   /** Returns the statistics of an earlier search that take the place of the current ones. */
   default List<UsedStatistics> pinnedStatistics() {
     return List.of();
+  }
+
+  /** Returns the restriction on the replicas that answer a search of one index, or null. */
+  default @Nullable DistinctReplicas findDistinctReplicas() {
+    return null;
   }
 
   /** Returns whether the search is in the expensive class whatever its estimated cost. */

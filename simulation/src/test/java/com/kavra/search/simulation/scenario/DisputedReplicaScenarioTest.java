@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.scenario;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.Collections;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -149,9 +152,6 @@ final class DisputedReplicaScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last comparison does not wait for a copy that is down",
-      withExceptions = AssertionError.class)
   void liveReindexDoesNotSwapInACopyThatDiffersOnlyBetweenItsComparisons() {
     ShopFixture shop = startShopWithDestination();
     Map<String, Long> expectedValues = shop.readValues(ShopFixture.ALIAS);
@@ -160,6 +160,73 @@ final class DisputedReplicaScenarioTest {
     crashNodeOfTask(shop);
 
     assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  /** What a wrong copy has instead of the document {@code id-3}. */
+  enum Difference {
+    OTHER_VALUE,
+    NO_DOCUMENT,
+    MISSED_UPDATE,
+    MISSED_DELETION
+  }
+
+  /** The copy goes wrong after the first comparison, and is down during the second. */
+  @ParameterizedTest
+  @EnumSource
+  void liveReindexCopiesNoDifferenceOfOneCopy(Difference difference) {
+    ShopFixture shop = startShopWithDestination();
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    ShardInfo source =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst();
+    ShardEngine wrongEngine = getEngine(shop.client.node(), source.id());
+    Map<String, Long> expectedValues = new HashMap<>(shop.readValues(ShopFixture.ALIAS));
+    switch (difference) {
+      case OTHER_VALUE -> corruptDocument(shop, shop.client.node());
+      case NO_DOCUMENT -> wrongEngine.removeIds(Scenario.PARTITION, List.of("id-3"));
+      case MISSED_UPDATE, MISSED_DELETION -> {
+        String copiedId = Collections.min(shop.readValues("destination").keySet());
+        DocumentState oldState = wrongEngine.getDocumentState(Scenario.PARTITION, copiedId);
+        boolean isUpdate = difference == Difference.MISSED_UPDATE;
+        shop.client.executeBulk(
+            isUpdate
+                ? NodeClient.createIndexRequest(ShopFixture.ALIAS, copiedId, "{'value':7}")
+                : NodeClient.createDeleteRequest(ShopFixture.ALIAS, copiedId));
+        expectedValues.compute(copiedId, (_, _) -> isUpdate ? Long.valueOf(7) : null);
+        shop.simulator.runFor(Duration.ofMillis(100));
+        wrongEngine.putDocumentState(Scenario.PARTITION, oldState, FeatureVersion.LATEST);
+        // A later write advances the position of the task beyond the missed one.
+        shop.client.executeBulk(ShopFixture.createWrite(ShopFixture.ALIAS, 99, /* value= */ 1));
+        expectedValues.put("id-99", 1L);
+      }
+    }
+    shop.simulator.runFor(Duration.ofSeconds(72));
+    assertThat(shop.cluster.getNewestMap().getJobs()).allMatch(Job::isActive);
+
+    crashNodeOfTask(shop);
+
+    assertThat(shop.readValues(ShopFixture.ALIAS)).isEqualTo(expectedValues);
+  }
+
+  @Test
+  void liveReindexIsCancelledIfItsTwoRunningCopiesDisagree() {
+    ShopFixture shop = startShopWithDestination();
+    shop.simulator.waitFor(shop.startLiveReindex("destination", /* deletesSource= */ true, 0.2));
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    corruptDocument(shop, shop.client.node());
+    shop.cluster.getNodes().stream()
+        .filter(node -> !node.equals(shop.client.node()))
+        .findFirst()
+        .orElseThrow()
+        .crash();
+
+    waitForCopyOfCorruptDocument(shop);
+
+    assertThat(shop.readValues("destination")).doesNotContainKey("id-3");
+    assertThat(shop.cluster.getNewestMap().getJobs())
+        .singleElement()
+        .extracting(job -> job.state().cancellationCause())
+        .isEqualTo(CancellationCause.DIFFERING_COPIES);
   }
 
   /** Runs until the task has ended without that node. */

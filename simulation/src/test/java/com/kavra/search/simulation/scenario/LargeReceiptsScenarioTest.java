@@ -1,5 +1,9 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.model.document.JobTag;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import java.util.stream.Stream;
+import com.kavra.search.model.document.WriteCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.job.JobService;
@@ -21,7 +25,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The receipts of the tasks in one partition exceed a log entry. */
+/** The receipts in one partition exceed a log entry, as those of tasks on release 0.4.0 can. */
 final class LargeReceiptsScenarioTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;
   private static final int BATCH_SIZE = 7000;
@@ -48,7 +52,7 @@ final class LargeReceiptsScenarioTest {
         IntStream.iterate(0, number -> number + 1)
             .mapToObj(number -> ID_PREFIX + number)
             .filter(id -> index.computeSlot(id) == Scenario.PARTITION.slot())
-            .limit(BATCH_SIZE + 1)
+            .limit(BATCH_SIZE)
             .map(id -> NodeClient.createIndexRequest(INDEX, id, "{'value':0}"))
             .toArray(WriteRequest[]::new);
     assertThat(client.executeBulk(writes)).containsOnly(200);
@@ -59,17 +63,6 @@ final class LargeReceiptsScenarioTest {
             .filter(id -> !id.equals(source))
             .findFirst()
             .orElseThrow();
-    JobRequest request =
-        new JobRequest(
-            new JobAction.Update(ScriptRequest.create("ctx._source.value += 1", Map.of())),
-            "{}",
-            BATCH_SIZE,
-            Long.MAX_VALUE,
-            /* proceedsAfterConflicts= */ false,
-            /* timeoutMillis= */ 30_000);
-    JobService service = client.node().getClusterNode().getJobService();
-    JobService.Options options =
-        new JobService.Options(/* requestsPerSecond= */ 1, /* waitsForCompletion= */ false);
     JobTable jobs =
         cluster
             .findLeader(source)
@@ -78,14 +71,28 @@ final class LargeReceiptsScenarioTest {
             .getStateMachine()
             .getMetadata()
             .getJobs();
-    for (int i = 0; i < TASK_COUNT; i++) {
-      long jobId = simulator.waitFor(service.startJob(request, () -> INDEX, options)).id();
-      while (jobs.exportJobs(_ -> true).stream()
-          .noneMatch(job -> job.jobId() == jobId && job.receipts().size() == BATCH_SIZE)) {
-        assertThat(cluster.getNewestMap().findJob(jobId).isActive()).isTrue();
-        simulator.runFor(Duration.ofSeconds(1));
-      }
+    for (long jobId = 1; jobId <= TASK_COUNT; jobId++) {
+      simulator.waitFor(
+          cluster
+              .findLeader(source)
+              .orElseThrow()
+              .findReplica(source)
+              .appendCommand(new ShardCommand.OpenJob(jobId, /* attempt= */ 1)));
+      WriteCondition tag =
+          new WriteCondition.InJob(
+              new JobTag(
+                  jobId, /* attempt= */ 1, /* stage= */ 0, Long.MIN_VALUE, /* needsReceipt= */ true),
+              WriteCondition.NONE);
+      assertThat(
+              client.executeBulk(
+                  Stream.of(writes)
+                      .map(write -> new WriteRequest(INDEX, write.id(), write.action(), tag))
+                      .toArray(WriteRequest[]::new)))
+          .containsOnly(200);
     }
+    assertThat(jobs.exportJobs(_ -> true))
+        .hasSize(TASK_COUNT)
+        .allMatch(job -> job.receipts().size() == BATCH_SIZE);
 
     simulator.waitFor(client.getAdmin().startMove(INDEX, Scenario.PARTITION, target));
     simulator.runFor(Duration.ofSeconds(3));

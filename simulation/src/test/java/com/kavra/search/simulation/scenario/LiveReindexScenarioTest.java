@@ -52,6 +52,35 @@ final class LiveReindexScenarioTest {
         .containsExactly(deletesSource ? 200 : 403);
   }
 
+  /** Two replicas seldom return the same state of such a document. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void documentThatChangesBetweenAllReadsIsCopied(boolean isDeletedInTurn) {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+    shop.createIndex("source", /* shardCount= */ 1, /* replicaCount= */ 2, ALIAS);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    ShopFixture.writeAll(shop.client, ALIAS, 0);
+    shop.simulator.runFor(Duration.ofSeconds(3));
+    shop.simulator.waitFor(
+        shop.startLiveReindex("destination", /* deletesSource= */ false, JobState.UNTHROTTLED));
+
+    long value = 0;
+    while (shop.cluster.getNewestMap().getJobs().stream()
+        .anyMatch(job -> job.isActive() && job.state().cutover() == JobState.Cutover.NOT_STARTED)) {
+      assertThat(++value).isLessThan(100_000);
+      var _ =
+          shop.client.startBulk(
+              isDeletedInTurn && value % 2 == 0
+                  ? NodeClient.createDeleteRequest("source", "id-0")
+                  : ShopFixture.createWrite("source", 0, value));
+      shop.simulator.runFor(Duration.ofNanos(500_000));
+    }
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.client.getIndex(ALIAS).name()).isEqualTo("destination");
+    assertThat(shop.readValues(ALIAS)).isEqualTo(shop.readValues("source"));
+  }
+
   @ParameterizedTest
   @MethodSource(SEEDS)
   void historyIsRightUnderRandomFaults(long seed) {
@@ -113,11 +142,19 @@ final class LiveReindexScenarioTest {
                 .findFirst()
                 .orElseThrow());
     ShopFixture.writeAll(fixture.client, ALIAS, 0);
+    // A round reads the changes of two replicas, one of which is thus the leader.
+    String follower =
+        fixture.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(shard) != null && !node.getName().equals(leader))
+            .findFirst()
+            .orElseThrow()
+            .getName();
     network.refuseRequests(
         message ->
             message.toHost().equals(leader)
                 ? message.typeName().equals("document.get")
-                : message.typeName().equals("document.changes"));
+                : message.toHost().equals(follower)
+                    && message.typeName().equals("document.changes"));
     long jobId =
         simulator
             .waitFor(

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.changes;
 
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * delete whose tombstone has expired. Needs feature version 4. Thread-safe.
  */
 public final class ChangeFeed {
-  private static final int MAX_REVISION_COUNT = 20_000;
+  /** A reader holds the results of two replicas. */
+  private static final int MAX_REVISION_COUNT = 10_000;
 
   /**
    * @param positions a partition that is not listed starts at 0
@@ -56,7 +58,7 @@ public final class ChangeFeed {
 
   /** Returns the changes from {@code positions} on, or without those only the current positions. */
   public CompletableFuture<Changes> readChanges(
-      JobIndex source, @Nullable List<ChangePosition> positions, MemoryAccount account) {
+      JobIndex source, @Nullable List<ChangePosition> positions, DistinctReplicas replicas, MemoryAccount account) {
     return dispatcher.runRead(
         ReadMessages.DEFAULT_TIMEOUT,
         account,
@@ -69,7 +71,7 @@ public final class ChangeFeed {
           scope.markExpensive();
           return scope
               .readPartitions(
-                  plan,
+                  replicas.restrictPlan(plan),
                   new ReadOperation<>(
                       READ,
                       ReadOperation.NO_AFFINITY,
@@ -79,9 +81,11 @@ public final class ChangeFeed {
                               .sum(),
                       _ -> request))
               .thenApply(
-                  replies ->
-                      Changes.mergeChanges(
-                          request.positions(), Lists.transform(replies, NodeReply::body)));
+                  replies -> {
+                    replicas.recordReplies(replies, map);
+                    return Changes.mergeChanges(
+                        request.positions(), Lists.transform(replies, NodeReply::body));
+                  });
         });
   }
 }

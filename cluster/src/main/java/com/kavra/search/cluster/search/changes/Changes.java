@@ -1,5 +1,9 @@
 package com.kavra.search.cluster.search.changes;
 
+import java.util.Comparator;
+import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Comparators;
 import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.job.ChangePosition;
@@ -25,5 +29,26 @@ public record Changes(
         parts.stream().flatMap(part -> part.revisions.stream()).toList(),
         List.copyOf(positions.values()),
         parts.stream().allMatch(Changes::isComplete));
+  }
+
+  /**
+   * Combines what two replicas of the same partitions return for the same start positions. The
+   * result has the revisions of both, and the lower position of each partition.
+   */
+  public static Changes mergeReplicas(Changes first, Changes second) {
+    Map<PartitionId, ChangePosition> secondPositions =
+        Maps.uniqueIndex(second.positions, ChangePosition::partition);
+    return new Changes(
+        Stream.concat(first.revisions.stream(), second.revisions.stream()).distinct().toList(),
+        first.positions.stream()
+            .filter(position -> secondPositions.containsKey(position.partition()))
+            .map(
+                position ->
+                    Comparators.min(
+                        position,
+                        requireNonNull(secondPositions.get(position.partition())),
+                        Comparator.comparingLong(ChangePosition::nextSequenceNumber)))
+            .toList(),
+        first.isComplete && second.isComplete);
   }
 }

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.get;
 
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
+import com.kavra.search.model.job.JobIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -106,6 +108,23 @@ public final class GetService {
                     }));
   }
 
+  /** Returns one result for each of {@code ids}, in order, from the given replicas, or fails. */
+  public CompletableFuture<List<GetResult>> readDocuments(
+      JobIndex source, List<String> ids, DistinctReplicas replicas, MemoryAccount memoryAccount) {
+    return dispatcher.runRead(
+        ReadMessages.DEFAULT_TIMEOUT,
+        memoryAccount,
+        (scope, map) -> {
+          IndexMetadata index = map.resolveIndex(source.id(), source.name());
+          return readPartitions(scope, replicas.restrictPlan(createPlan(map, index, ids)), ids)
+              .thenApply(
+                  replies -> {
+                    replicas.recordReplies(replies, map);
+                    return createResults(index, ids, replies);
+                  });
+        });
+  }
+
   private static GetResult failUnknownIndex(GetRequest request, @Nullable Throwable mapFailure) {
     return new GetResult.Failed(
         request.index(),
@@ -159,33 +178,43 @@ public final class GetService {
     if (index == null) {
       throw IndexNameResolver.createNotFoundException(name);
     }
-    List<Integer> slots = ids.stream().map(index::computeSlot).distinct().toList();
-    return scope
-        .readPartitions(
-            ReadPlan.createForSlots(map, index, slots),
-            new ReadOperation<>(
-                GET,
-                /* pointInTimeType= */ null,
-                ReadOperation.NO_AFFINITY,
-                documents ->
-                    documents.stream()
-                        .mapToLong(document -> requireNonNull(document.source()).length)
-                        .sum(),
-                _ -> ids,
-                /* dependsOnSchema= */ false))
+    return readPartitions(scope, createPlan(map, index, ids), ids)
         .thenApply(
-            replies -> {
-              retentionCheck.checkReplies(replies);
-              Map<String, DocumentState> documents = new HashMap<>();
-              for (NodeReply<List<DocumentState>> reply : replies) {
-                reply.body().forEach(document -> documents.put(document.id(), document));
-              }
-              Map<GetRequest, GetResult> results = new HashMap<>();
-              for (String id : ids) {
-                results.put(new GetRequest(name, id), createResult(index, id, documents.get(id)));
-              }
-              return results;
-            });
+            replies ->
+                Maps.uniqueIndex(
+                    createResults(index, ids, replies),
+                    result -> new GetRequest(name, result.id())));
+  }
+
+  private static ReadPlan createPlan(ClusterMap map, IndexMetadata index, List<String> ids) {
+    return ReadPlan.createForSlots(
+        map, index, ids.stream().map(index::computeSlot).distinct().toList());
+  }
+
+  private static CompletableFuture<List<NodeReply<List<DocumentState>>>> readPartitions(
+      ReadScope scope, ReadPlan plan, List<String> ids) {
+    return scope.readPartitions(
+        plan,
+        new ReadOperation<>(
+            GET,
+            /* pointInTimeType= */ null,
+            ReadOperation.NO_AFFINITY,
+            documents ->
+                documents.stream()
+                    .mapToLong(document -> requireNonNull(document.source()).length)
+                    .sum(),
+            _ -> ids,
+            /* dependsOnSchema= */ false));
+  }
+
+  private List<GetResult> createResults(
+      IndexMetadata index, List<String> ids, List<NodeReply<List<DocumentState>>> replies) {
+    retentionCheck.checkReplies(replies);
+    Map<String, DocumentState> documents = new HashMap<>();
+    for (NodeReply<List<DocumentState>> reply : replies) {
+      reply.body().forEach(document -> documents.put(document.id(), document));
+    }
+    return ids.stream().map(id -> createResult(index, id, documents.get(id))).toList();
   }
 
   private static GetResult createResult(

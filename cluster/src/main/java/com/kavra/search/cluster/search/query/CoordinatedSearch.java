@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -160,9 +162,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   }
 
   private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) {
-    return pointInTime != null && target instanceof PointInTimeDefinition definition
-        ? definition.createPlan(position, pointInTime)
-        : service.getDispatcher().getPlan(map, metadata.get(position));
+    if (pointInTime != null && target instanceof PointInTimeDefinition definition) {
+      return definition.createPlan(position, pointInTime);
+    }
+    ReadPlan plan = service.getDispatcher().getPlan(map, metadata.get(position));
+    DistinctReplicas replicas = target.findDistinctReplicas();
+    return replicas == null ? plan : replicas.restrictPlan(plan);
   }
 
   private CompletableFuture<SearchedIndex> prepareIndex(
@@ -217,6 +222,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(results -> awaitSchedules(scope, indices).thenApply(_ -> results))
         .thenCompose(
             results -> {
+              DistinctReplicas replicas = target.findDistinctReplicas();
+              if (replicas != null) {
+                replicas.recordReplies(Lists.transform(results, NodeResult::getReply), map);
+              }
               if (pointInTime != null || confirmStatistics(indices, results)) {
                 ResultPhases phases =
                     new ResultPhases(context, indices, new NodeResults(context, query, results));

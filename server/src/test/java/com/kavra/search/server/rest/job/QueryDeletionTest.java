@@ -157,6 +157,7 @@ final class QueryDeletionTest {
               null,
               new PageCoordinator(),
               null,
+              null,
               (requests, _, _) ->
                   completedFuture(requests.stream().map(this::applyDelete).toList()),
               new MemoryBudget(1 << 30));

@@ -50,11 +50,10 @@ final class ReindexScriptTest {
   private static final int DOCUMENT_COUNT = 1000;
   private static final int PARAMETER_BYTES = 60_000;
 
-  @AutoClose private final ThreadSerialExecutor executor = new ThreadSerialExecutor("jobs");
-  @AutoClose private final ThreadSerialExecutor writeExecutor = new ThreadSerialExecutor("writes");
   private final MemoryBudget budget = new MemoryBudget(64 << 20);
   private final AtomicLong maxUsedBytes = new AtomicLong();
   private final AtomicLong maxUnaccountedBytes = new AtomicLong();
+  @AutoClose private final RemoteJobRunner runner = new RemoteJobRunner(budget, this::recordMemory);
 
   @Test
   void resultsAreCreatedInSlicesAndAccounted() {
@@ -84,10 +83,10 @@ final class ReindexScriptTest {
   @Test
   void scriptDoesNotRunOnTheJobExecutor() {
     CompletableFuture<Void> isReleased = new CompletableFuture<>();
-    writeExecutor.execute(isReleased::join);
+    runner.writeExecutor.execute(isReleased::join);
     CompletableFuture<Job> job = startReindex();
     for (int i = 0; i < 1000; i++) {
-      executor.submit(() -> completedFuture(null)).join();
+      runner.executor.submit(() -> completedFuture(null)).join();
     }
 
     assertThat(budget.getUsedBytes()).isZero();
@@ -98,52 +97,27 @@ final class ReindexScriptTest {
   }
 
   private CompletableFuture<Job> startReindex() {
-    IndexMetadata index =
-        IndexMetadata.create(new IndexId(1), "copy", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
-    // The map has no feature version with tasks, so the job is never registered.
-    ClusterMap map =
-        ClusterMap.EMPTY.applyChanges(List.of(new MapChange.PutIndex(index.asOpen(List.of()))));
-    JobContext context =
-        new JobContext(
-            new NodeId(1),
-            executor,
-            writeExecutor,
-            Reflection.newProxy(ClusterMapSource.class, (_, _, _) -> map),
-            Reflection.newProxy(ClusterAdmin.class, (_, _, _) -> completedFuture(null)),
-            null,
-            null,
-            null,
-            (requests, _, _) -> completedFuture(applyWrites(requests)),
-            budget);
     ScriptRequest script =
         ScriptRequest.create(
             "ctx._source.terms = params.terms", Map.of("terms", "x".repeat(PARAMETER_BYTES)));
-    return new JobService(context, new Random(1))
-        .startJob(
+    return runner.startJob(
             new JobRequest(
-                new JobAction.Copy(index.name(), JobAction.CopyMode.ALWAYS, script),
+                new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, script),
                 "{}",
                 DOCUMENT_COUNT,
                 Long.MAX_VALUE,
                 /* proceedsAfterConflicts= */ false,
                 /* timeoutMillis= */ 1000),
-            new OnePageSource(),
-            new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ true));
+            new OnePageSource());
   }
 
-  private List<WriteOutcome> applyWrites(List<WriteRequest> requests) {
+  private void recordMemory(List<WriteRequest> requests) {
     long byteCount =
         requests.stream()
             .mapToLong(request -> ((WriteAction.Index) request.action()).source().length)
             .sum();
     maxUsedBytes.accumulateAndGet(budget.getUsedBytes(), Math::max);
     maxUnaccountedBytes.accumulateAndGet(byteCount - budget.getUsedBytes(), Math::max);
-    return requests.stream()
-        .map(
-            request ->
-                new OperationOutcome.Success(WriteResult.CREATED, 1, 0)
-                    .toWriteOutcome(request.index(), request.id(), WriteCondition.PRIMARY_TERM))
-        .toList();
   }
 
   private static final class OnePageSource implements RemoteSource {

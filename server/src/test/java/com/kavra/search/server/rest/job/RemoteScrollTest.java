@@ -1,5 +1,6 @@
 package com.kavra.search.server.rest.job;
 
+import com.kavra.search.model.job.JobCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -109,6 +110,41 @@ final class RemoteScrollTest {
       assertThat(catchError(lastPage)).hasMessageContaining("ended 9 documents before");
     } else {
       assertThat(lastPage.join()).isEmpty();
+    }
+  }
+
+  /** The remote cluster has three matches, and advances past the second while it answers 429. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true", "4, true"})
+  void jobThatLosesAPageCopiesMaxDocsOrFails(long maxDocumentCount, boolean fails) {
+    addPage("3", HIT);
+    responses.add(new Response(429, "{}"));
+    addPage("3", HIT.replace("'a'", "'c'"));
+    addPage("3", "");
+    addResponse("{'tagline': 'The OpenSearch Project'}");
+    JobRequest request =
+        new JobRequest(
+            new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, null),
+            "{}",
+            /* batchSize= */ 1,
+            maxDocumentCount,
+            /* proceedsAfterConflicts= */ false,
+            /* timeoutMillis= */ 1000);
+
+    JobState state;
+    try (RemoteJobRunner runner = new RemoteJobRunner(budget, /* writeListener= */ _ -> {})) {
+      state =
+          runner
+              .startJob(request, new RemoteScroll(createConnection(), "listings", request, budget))
+              .join()
+              .state();
+    }
+
+    assertThat(state.progress().getCount(JobCounter.CREATED)).isEqualTo(2);
+    if (fails) {
+      assertThat(state.result().error().reason()).contains("ended 1 documents before");
+    } else {
+      assertThat(state.result().error()).isNull();
     }
   }
 
