@@ -4,8 +4,8 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- Fixes left to try: majority reads for a live reindex's source; a [move's target that has a field before its source](bug-move-indexes-late-field.md); [a survivor that missed a live reindex](bug-recover-deletes-survivors-reindex-source.md), for which only the texts changed; an [unfinished import on a shard with a majority](bug-recover-drops-partition-in-second-move.md) as a recovery's newest copy.
-- Leads that no tester has tried: a job that is not yet a task and continues across a recovery; a metadata recovery that loses a restore with a term above 10^9; an unreadable log before the finalization, which appears to answer as lost; a script that gets 400 for a field that a stalled change has not published; a remote reindex with `max_docs` that misses a lost page.
+- Fixes left to try: a [move's target that has a field before its source](bug-move-indexes-late-field.md); an [unfinished import on a shard with a majority](bug-recover-drops-partition-in-second-move.md) as a recovery's newest copy.
+- Leads that no tester has tried: a metadata recovery that loses a restore with a term above 10^9; an unreadable log before the finalization, which appears to answer as lost; a script that gets 400 for a field that a stalled change has not published.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health
@@ -18,7 +18,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - A hung disk during a reboot of all three voters stops them until it returns. Draining one of six nodes at 65% of the column limit took over four minutes for 9,600 documents.
 - Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them.
-- The receipts of tasks are in no heap account, and a checkpoint encodes all of them. A task drops its own after each 4 MB.
+- The receipts of jobs are [bounded](bug-task-receipts-unbounded.md), but in no heap account.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed twice. Its estimate of twice the size for an imported partition is not measured.
 - Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.

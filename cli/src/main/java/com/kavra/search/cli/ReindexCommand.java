@@ -67,8 +67,18 @@ final class ReindexCommand implements Callable<Integer> {
     System.out.printf(
         "The aliases have moved to [%s]. The old index %s.%n",
         destination,
-        deletesSource ? "is deleted" : "has a write block; delete it when you no longer need it");
+        deletesSource
+            ? describeDeletion(client, task)
+            : "has a write block; delete it when you no longer need it");
     return ExitCode.OK;
+  }
+
+  private static String describeDeletion(RestClient client, JsonNode task) {
+    String retainedName = "replaced-by-task-" + task.at("/task/id").asLong();
+    return client.get("/" + retainedName + "/_alias").isSuccess()
+        ? "is kept as [%s], because a replica of the new one is behind; a finalized cluster deletes it once that has caught up"
+            .formatted(retainedName)
+        : "is deleted";
   }
 
   /** A destination has one task at a time. The nodes of release 0.4.0 give only a description. */

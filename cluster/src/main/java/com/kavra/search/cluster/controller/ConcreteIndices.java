@@ -43,7 +43,7 @@ final class ConcreteIndices {
           map.getIndices().stream()
               .filter(
                   index ->
-                      index.open()
+                      index.open() && !map.getNameResolver().isHidden(index.name())
                           ? NamePatterns.matches(pattern, index.name())
                           : pattern.equals(index.name()))
               .toList();

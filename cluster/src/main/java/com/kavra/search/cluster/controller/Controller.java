@@ -60,6 +60,7 @@ final class Controller {
   private final NodePoller poller;
   private final NodeRegistry nodeRegistry;
   private final SchemaCoordinator schemas;
+  private final SourceRetention sourceRetention;
   private final UpgradeCoordinator upgrades;
   private final AnalyzerPreloader analyzerPreloader;
   private final GenerationCoordinator generations;
@@ -104,6 +105,7 @@ final class Controller {
     poller = new NodePoller(context);
     nodeRegistry = new NodeRegistry(context, poller);
     schemas = new SchemaCoordinator(context);
+    sourceRetention = new SourceRetention(context, schemas);
     upgrades = new UpgradeCoordinator(context, schemas);
     analyzerPreloader = new AnalyzerPreloader(context);
     generations = new GenerationCoordinator(context);
@@ -330,7 +332,12 @@ final class Controller {
           case JobChange.FenceSource fence ->
               schemaChanger.apply(planner -> JobPlanner.planFence(planner, fence));
           case JobChange.SwapAliases swap ->
-              schemaChanger.apply(planner -> JobPlanner.planSwap(planner, swap));
+              sourceRetention
+                  .isRetentionRequired(swap.jobId())
+                  .thenCompose(
+                      retainsSource ->
+                          schemaChanger.apply(
+                              planner -> JobPlanner.planSwap(planner, swap, retainsSource)));
         };
     // Waiting for a push would let one slow node delay every job.
     return commit.thenApply(map -> new ControllerReply.Done(map.getVersion()));
@@ -422,6 +429,7 @@ final class Controller {
         schemas.reconcile(map);
         snapshots.reconcile(map);
         upgrades.reconcile(map);
+        sourceRetention.reconcile(map);
       }
       generations.reconcile(map);
       moves.reconcile(map);

@@ -135,7 +135,8 @@ final class JobPlanner {
         resolveIndex(planner.getMap(), requireNonNull(job.plan()).sources().getFirst()));
   }
 
-  static void planSwap(SchemaChangePlanner planner, JobChange.SwapAliases swap) {
+  static void planSwap(
+      SchemaChangePlanner planner, JobChange.SwapAliases swap, boolean retainsSource) {
     ClusterMap map = planner.getMap();
     Job job = resolveAttempt(map, swap.jobId(), swap.attempt());
     advanceCutover(planner, job, JobState.Cutover.FENCED, JobState.Cutover.SWAPPING);
@@ -146,6 +147,10 @@ final class JobPlanner {
     planner.requireAgreeingCopies(listLiveIndices(job));
     planner.replaceIndex(
         source, resolveIndex(map, requireNonNull(plan.destination())), action.deletesSource());
+    if (retainsSource) {
+      planner.retainSource(
+          SourceRetention.createRetainedDefinition(source, job), getDestinationId(job));
+    }
   }
 
   /**

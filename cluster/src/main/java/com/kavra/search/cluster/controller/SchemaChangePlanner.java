@@ -16,6 +16,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
 import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.RetainedSource;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Validates one request to change index definitions against a map, and builds the {@link
@@ -67,6 +69,7 @@ final class SchemaChangePlanner {
   private final Set<String> sharedAliases = new HashSet<>();
 
   private List<IndexId> copiedIndices = List.of();
+  private @Nullable IndexMetadata retainedSource;
   private boolean refusesPreviousEpoch;
   private boolean opensRestore;
 
@@ -103,6 +106,18 @@ final class SchemaChangePlanner {
     applyAliasEdits(edits);
     checkWriteIndices();
     refusesPreviousEpoch = true;
+  }
+
+  /** Gives a source that {@link #replaceIndex} would delete the definition {@code retained}. */
+  void retainSource(IndexMetadata retained, IndexId destinationId) {
+    checkNewIndexName(retained);
+    retainedSource = retained;
+    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+      preparations.add(
+          new MapChange.AddRetainedSource(
+              new RetainedSource(
+                  retained.id(), retained.name(), retained.schema().epoch(), destinationId)));
+    }
   }
 
   /** Makes the request fail if the copies of a shard of {@code indexIds} differ. */
@@ -355,14 +370,19 @@ final class SchemaChangePlanner {
             .reduce(map.getNextOperationId(), Math::max);
     PrimaryTerms.Assignment assignment =
         PrimaryTerms.assignTerms(map, updatedIndices.values(), deletedIndices, firstOperationId);
-    List<IndexMetadata> definitions = assignment.definitions();
+    List<IndexMetadata> definitions = new ArrayList<>(assignment.definitions());
+    List<IndexId> deletedIds = new ArrayList<>(deletedIndices);
+    if (retainedSource != null) {
+      definitions.add(retainedSource);
+      deletedIds.remove(retainedSource.id());
+    }
     return Optional.of(
         new SchemaChange(
             assignment.changeId(),
             refusesPreviousEpoch
                 ? definitions
                 : EpochCompatibility.markCompatibleIndices(map, definitions),
-            List.copyOf(deletedIndices)));
+            List.copyOf(deletedIds)));
   }
 
   /** Returns the published definitions of the open indices whose epochs the request advances. */

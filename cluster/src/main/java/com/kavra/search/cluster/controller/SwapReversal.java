@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
 record SwapReversal(ControllerContext context) {
   private static final Logger LOGGER = LoggerFactory.getLogger(SwapReversal.class);
 
-  private static final String RETAINED_NAME_PREFIX = "replaced-by-task-";
-
   /** Returns whether {@code change} is a swap whose destination may lack copied documents. */
   static boolean isRequired(ClusterMap map, SchemaChange change) {
     return JobPlanner.findSwappingJob(map, change)
@@ -126,20 +124,14 @@ record SwapReversal(ControllerContext context) {
     }
     IndexMetadata source = getSource(map, job);
     if (change.deletedIndices().contains(source.id())) {
-      String retainedName = RETAINED_NAME_PREFIX + job.id();
+      IndexMetadata retained = SourceRetention.createRetainedDefinition(source, job);
       LOGGER.warn(
           "Keeping index [{}] as [{}], because the destination of task [{}] may lack its documents",
           source.name(),
-          retainedName,
+          retained.name(),
           job.getTaskId());
       List<IndexMetadata> indices = new ArrayList<>(change.updatedIndices());
-      indices.add(
-          source
-              .createSuccessor(
-                  source.settings().merge(SchemaChangePlanner.WRITE_BLOCK),
-                  source.schema().mapping(),
-                  List.of())
-              .withName(retainedName));
+      indices.add(retained);
       changes.add(new MapChange.RemoveSchemaChange(change.id()));
       changes.add(
           new MapChange.PutSchemaChange(

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.UsedStatistics;
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.model.job.CancellationCause;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -10,6 +9,7 @@ import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.ChangePosition;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;

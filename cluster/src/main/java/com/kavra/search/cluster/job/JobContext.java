@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.cluster.search.get.GetService;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.AsyncSteps;
@@ -8,6 +7,7 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.changes.ChangeFeed;
+import com.kavra.search.cluster.search.get.GetService;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.document.WriteOutcome;

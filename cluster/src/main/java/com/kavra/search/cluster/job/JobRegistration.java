@@ -105,6 +105,9 @@ final class JobRegistration {
   }
 
   private boolean canSend(ClusterMap map) {
-    return !isSent() && !isClosed && !attempt.hasMissedRecovery() && findRefusal(map, attempt.plan) == null;
+    return !isSent()
+        && !isClosed
+        && !attempt.hasMissedRecovery()
+        && findRefusal(map, attempt.plan) == null;
   }
 }

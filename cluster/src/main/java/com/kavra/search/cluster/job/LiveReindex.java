@@ -3,13 +3,11 @@ package com.kavra.search.cluster.job;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.kavra.search.cluster.search.get.GetRequest;
 import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
@@ -21,10 +19,7 @@ import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.model.job.LiveStage;
 import com.kavra.search.scheduler.SerialExecutor;
-import com.kavra.search.scheduler.memory.MemoryAccount;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Copies an index that takes writes, and then replaces it. Confined to the job executor.
@@ -239,7 +233,9 @@ final class LiveReindex {
                                   lastRoundEndNanos = attempt.getNanos();
                                   lastRoundNanos =
                                       read.changes().isComplete()
-                                          ? lastRoundEndNanos - startNanos - read.confirmationNanos()
+                                          ? lastRoundEndNanos
+                                              - startNanos
+                                              - read.confirmationNanos()
                                           : Long.MAX_VALUE;
                                 })));
   }

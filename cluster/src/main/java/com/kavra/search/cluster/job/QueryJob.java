@@ -107,8 +107,7 @@ final class QueryJob {
         new ArrayDeque<>(
             Multimaps.asMap(Multimaps.index(page, document -> seenIds.add(document.id(), 1)))
                 .values());
-    return context.repeatUntil(
-        batches::isEmpty, () -> writePage(batches.remove(), writer));
+    return context.repeatUntil(batches::isEmpty, () -> writePage(batches.remove(), writer));
   }
 
   private CompletableFuture<Void> collectReceipts() {
@@ -191,7 +190,9 @@ final class QueryJob {
         });
   }
 
-  /** Removes from {@code batch} the documents whose receipts fit, and moves the cursor past them. */
+  /**
+   * Removes from {@code batch} the documents whose receipts fit, and moves the cursor past them.
+   */
   private CompletableFuture<Void> writePrefix(List<FetchedDocument> batch, JobWriter writer) {
     return attempt
         .receipts
@@ -204,14 +205,16 @@ final class QueryJob {
                   .repeatUntil(
                       () -> remaining.isEmpty() || attempt.isInterrupted(),
                       () ->
-                          context.callWithAccount(account -> writeSlice(remaining, writer, account)))
+                          context.callWithAccount(
+                              account -> writeSlice(remaining, writer, account)))
                   .thenRun(() -> advanceCursor(prefix.getLast().id()));
             });
   }
 
   private void advanceCursor(String lastId) {
     int stage = attempt.cursor.stage();
-    attempt.cursor = plan.isRemote() ? new JobCursor(stage + 1, null) : new JobCursor(stage, lastId);
+    attempt.cursor =
+        plan.isRemote() ? new JobCursor(stage + 1, null) : new JobCursor(stage, lastId);
     countEarlierResults(attempt.cursor::hasPassed);
   }
 

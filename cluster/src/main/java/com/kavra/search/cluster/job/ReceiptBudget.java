@@ -1,9 +1,10 @@
 package com.kavra.search.cluster.job;
 
-import java.util.concurrent.CompletableFuture;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.job.Job;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Bounds the heap of the receipts that all shards together keep for one job. They drop those before
  * its last checkpoint at its next write. Confined to the job executor.

@@ -1,13 +1,14 @@
 package com.kavra.search.cluster.job;
 
-import com.kavra.search.model.cluster.ClusterMap;
-import java.util.stream.Collectors;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobPlan;
 import java.util.Set;
-import com.kavra.search.model.cluster.ShardInfo;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * Notices that a shard of a job's indices was recovered after the job's start. A recovery cancels
  * only the jobs in the cluster map, and gives each node its map before it ends. Confined to the job

@@ -11,7 +11,6 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import com.kavra.search.model.job.CancellationCause;
-import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobIndex;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,31 +1,33 @@
 package com.kavra.search.cluster.job;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import com.kavra.search.model.job.CancellationCause;
-import com.kavra.search.cluster.search.changes.Changes;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import com.kavra.search.cluster.search.fanout.DistinctReplicas;
-import com.kavra.search.model.ErrorType;
-import java.util.function.Function;
-import com.kavra.search.cluster.search.get.GetResult;
-import com.google.common.collect.HashMultimap;
-import com.google.common.hash.Hashing;
-import com.kavra.search.model.job.JobIndex;
-import com.kavra.search.model.KavraException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import com.kavra.search.scheduler.memory.MemoryAccount;
-import java.util.Optional;
-import com.google.common.collect.SetMultimap;
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.kavra.search.cluster.search.changes.Changes;
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
+import com.kavra.search.cluster.search.get.GetResult;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.job.CancellationCause;
+import com.kavra.search.model.job.JobIndex;
+import com.kavra.search.scheduler.memory.MemoryAccount;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Reads the source of a live reindex from two replicas of each partition, so that the destination
  * gets nothing from one wrong copy. Confined to the job executor.
@@ -199,7 +201,8 @@ final class SourceReader {
   /** Keeps only the fingerprints of the first replica's answers, so a batch is in memory once. */
   private CompletableFuture<List<Reading>> readBatch(
       Collection<String> remainingIds, boolean isLastPass, MemoryAccount account) {
-    List<String> ids = remainingIds.stream().limit(isLastPass ? 1 : attempt.getBatchSize()).toList();
+    List<String> ids =
+        remainingIds.stream().limit(isLastPass ? 1 : attempt.getBatchSize()).toList();
     DistinctReplicas firstReplicas = new DistinctReplicas();
     return context
         .callWithAccount(

@@ -162,7 +162,7 @@ final class IndexBackup {
 
   /**
    * Returns the settings and the schema of one epoch, which is at least {@code capturedEpoch}, with
-   * the aliases and the write block of {@link #aliasState}.
+   * the name of {@link #index}, and the aliases and the write block of {@link #aliasState}.
    */
   private IndexMetadata selectDefinition(long capturedEpoch) {
     ClusterMap map = context.getMap();
@@ -170,7 +170,7 @@ final class IndexBackup {
             JobRun.requireIndex(map, index.id(), index.name()), map.getNewestDefinition(index.id()))
         .filter(definition -> definition.schema().epoch() >= capturedEpoch)
         .findFirst()
-        .map(aliasState::applyTo)
+        .map(definition -> aliasState.applyTo(definition).withName(index.name()))
         .orElseThrow(
             () ->
                 ErrorType.UNAVAILABLE.createException(

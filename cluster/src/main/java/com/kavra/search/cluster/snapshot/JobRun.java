@@ -32,13 +32,16 @@ record JobRun(SnapshotContext context, JobReference reference, BooleanSupplier i
     return result;
   }
 
-  /** Returns the index as of {@code map}, or fails the job if it is gone. */
+  /**
+   * Returns the index as of {@code map}, or fails the job if it is gone. The result has {@code
+   * name}, even if a live reindex has since retained the index under another.
+   */
   static IndexMetadata requireIndex(ClusterMap map, IndexId indexId, String name) {
     IndexMetadata index = map.findIndex(indexId);
     if (index == null) {
       throw ErrorType.SNAPSHOT_FAILED.createException("index [%s] was deleted", name);
     }
-    return index;
+    return index.withName(name);
   }
 
   private <T> void runAttempt(

@@ -43,6 +43,7 @@ public final class ClusterMap {
   final OptionalLong recoveryOperationId;
   final List<NodeId> departedDrainedNodes;
   final List<String> releasedNames;
+  final List<RetainedSource> retainedSources;
   final Map<NodeId, NodeInfo> nodes;
   final Map<IndexId, IndexMetadata> indices;
   final Map<IndexId, IndexRouting> routings;
@@ -87,7 +88,10 @@ public final class ClusterMap {
     reservedIndices =
         jobs.values().stream().flatMap(job -> job.findReservedIndex().stream()).toList();
     appliedRequests = builder.appliedRequests.freeze();
-    nameResolver = new IndexNameResolver(indices.values());
+    retainedSources = builder.retainedSources.stream().filter(this::isRetained).toList();
+    nameResolver =
+        new IndexNameResolver(
+            indices.values(), retainedSources.stream().map(RetainedSource::name).toList());
   }
 
   public long getVersion() {
@@ -252,6 +256,21 @@ public final class ClusterMap {
     return releasedNames.contains(PutReleasedNames.ALIAS_PREFIX + name)
         || (releasedNames.contains(PutReleasedNames.ALIAS_PREFIX + PutReleasedNames.ANY_NAME)
             && !releasedNames.contains(name));
+  }
+
+  /**
+   * Returns the sources whose deletion is deferred, from the time when their swap is recorded. No
+   * pattern matches them. One becomes an ordinary index at a recovery, if a client changes it, or
+   * if its destination is deleted.
+   */
+  public List<RetainedSource> getRetainedSources() {
+    return retainedSources;
+  }
+
+  private boolean isRetained(RetainedSource source) {
+    return indices.containsKey(source.indexId())
+        && indices.containsKey(source.destinationId())
+        && source.matchesDefinition(getNewestDefinition(source.indexId()));
   }
 
   /** Returns the partition map of an index, which is empty if the index is unknown. */
@@ -551,6 +570,7 @@ public final class ClusterMap {
     getShards().forEach(shard -> changes.add(new MapChange.PutShard(shard)));
     abandonedShards.forEach(shardId -> changes.add(new MapChange.AbandonShard(shardId)));
     recoveryOperationId.ifPresent(id -> changes.add(new MapChange.StartRecovery(id)));
+    retainedSources.forEach(source -> changes.add(new MapChange.AddRetainedSource(source)));
     getMoves().forEach(move -> changes.add(new MapChange.PutMove(move)));
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));

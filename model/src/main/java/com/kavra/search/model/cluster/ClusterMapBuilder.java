@@ -31,6 +31,7 @@ final class ClusterMapBuilder {
   OptionalLong recoveryOperationId = OptionalLong.empty();
   List<NodeId> departedDrainedNodes = List.of();
   List<String> releasedNames = List.of();
+  List<RetainedSource> retainedSources = List.of();
   CopyOnWriteTable<NodeId, NodeInfo> nodes = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexMetadata> indices = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexId, IndexRouting> routings = new CopyOnWriteTable<>(Map.of());
@@ -58,6 +59,7 @@ final class ClusterMapBuilder {
     recoveryOperationId = base.recoveryOperationId;
     departedDrainedNodes = base.departedDrainedNodes;
     releasedNames = base.releasedNames;
+    retainedSources = base.retainedSources;
     nodes = new CopyOnWriteTable<>(base.nodes);
     indices = new CopyOnWriteTable<>(base.indices);
     routings = new CopyOnWriteTable<>(base.routings);
@@ -96,6 +98,8 @@ final class ClusterMapBuilder {
       case MapChange.PutIndex(IndexMetadata index) ->
           releaseNames(indices.edit().put(index.id(), index), index.listNames());
       case MapChange.PutReleasedNames(List<String> names) -> releasedNames = List.copyOf(names);
+      case MapChange.AddRetainedSource(RetainedSource source) ->
+          retainedSources = Stream.concat(retainedSources.stream(), Stream.of(source)).toList();
       case MapChange.RemoveIndex(IndexId indexId) -> removeIndex(indexId);
       case MapChange.PutPlacement put -> placements.edit().put(put.indexId(), put.placement());
       case MapChange.PutGeneration put ->
@@ -114,8 +118,10 @@ final class ClusterMapBuilder {
       case MapChange.ReopenShard(ShardId shardId) ->
           abandonedShards =
               abandonedShards.stream().filter(other -> !other.equals(shardId)).toList();
-      case MapChange.StartRecovery(long firstOperationId) ->
-          recoveryOperationId = OptionalLong.of(recoveryOperationId.orElse(firstOperationId));
+      case MapChange.StartRecovery(long firstOperationId) -> {
+        recoveryOperationId = OptionalLong.of(recoveryOperationId.orElse(firstOperationId));
+        retainedSources = List.of();
+      }
       case MapChange.FinishRecovery _ -> recoveryOperationId = OptionalLong.empty();
       case MapChange.RemoveShard(ShardId shardId) -> shards.edit().remove(shardId);
       case MapChange.PutMove(MoveInfo move) -> {

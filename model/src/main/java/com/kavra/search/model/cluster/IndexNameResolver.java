@@ -33,6 +33,8 @@ public final class IndexNameResolver {
 
   private final Map<String, List<IndexMetadata>> writeIndicesByAlias = new HashMap<>();
 
+  private final Set<String> hiddenNames;
+
   /**
    * One name or pattern of an expression.
    *
@@ -48,6 +50,12 @@ public final class IndexNameResolver {
   }
 
   IndexNameResolver(Collection<IndexMetadata> indices) {
+    this(indices, List.of());
+  }
+
+  /** No pattern matches one of {@code hiddenNames}. */
+  IndexNameResolver(Collection<IndexMetadata> indices, Collection<String> hiddenNames) {
+    this.hiddenNames = Set.copyOf(hiddenNames);
     for (IndexMetadata index : indices) {
       if (index.open()) {
         indicesByNameOrAlias.put(index.name(), List.of(index));
@@ -222,6 +230,11 @@ public final class IndexNameResolver {
     return term.equals("_all") || NamePatterns.matches(term, name);
   }
 
+  /** Returns whether only the exact {@code name}, and no pattern, finds its index. */
+  public boolean isHidden(String name) {
+    return hiddenNames.contains(name);
+  }
+
   /** Returns whether {@link #resolveExpression} can take too long for an I/O thread. */
   public boolean isSlowToResolve(String expression) {
     return (long) expression.length() * indicesByNameOrAlias.size() > MAX_FAST_COMPARISON_COUNT
@@ -244,6 +257,7 @@ public final class IndexNameResolver {
     }
     return indicesByNameOrAlias.entrySet().stream()
         .filter(entry -> matchesTerm(term, entry.getKey()) && scope.allowsName(entry.getKey()))
+        .filter(entry -> !isHidden(entry.getKey()))
         .flatMap(entry -> entry.getValue().stream())
         .filter(scope::allowsIndex)
         .toList();

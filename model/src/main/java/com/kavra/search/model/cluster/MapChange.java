@@ -59,6 +59,9 @@ public sealed interface MapChange {
         new PutReleasedNames(List.of(ANY_NAME, ALIAS_PREFIX + ANY_NAME));
   }
 
+  /** Adds one of {@link ClusterMap#getRetainedSources}. Needs feature version 5. */
+  record AddRetainedSource(RetainedSource source) implements MapChange {}
+
   record PutPlacement(IndexId indexId, IndexPlacement placement) implements MapChange {}
 
   record PutGeneration(IndexId indexId, Generation generation) implements MapChange {}

@@ -14,6 +14,8 @@ import com.kavra.search.server.http.Route;
 import com.kavra.search.server.http.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -67,7 +69,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
                           .formatted(shard.id(), map.getIndex(shard.indexId()).name()));
       map.getSortedNodeNames(group.membership().voters()).forEach(entry.putArray("voters")::add);
       map.getSortedNodeNames(group.survivors()).forEach(entry.putArray("survivors")::add);
-      entry.put("loss", describeLoss(plan, group));
+      entry.put("loss", describeLoss(plan, group) + describeRetainedSources(map, shard));
     }
     if (!plan.expelledNodes().isEmpty()) {
       json.put(
@@ -97,6 +99,16 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
     return group.survivors().isEmpty()
         ? describeMissingSurvivor(plan, group, shard)
         : "Acknowledged writes, reindexed documents and moved-in partitions that no survivor received are lost, and deleted documents may reappear.";
+  }
+
+  private static String describeRetainedSources(ClusterMap map, @Nullable ShardInfo shard) {
+    return map.getRetainedSources().stream()
+        .filter(source -> shard != null && source.destinationId().equals(shard.indexId()))
+        .map(
+            source ->
+                " A replica missed a live reindex, whose source is kept as [%s]: afterwards, copy the missing documents from it with _reindex."
+                    .formatted(source.name()))
+        .collect(Collectors.joining());
   }
 
   private static String describeMissingSurvivor(

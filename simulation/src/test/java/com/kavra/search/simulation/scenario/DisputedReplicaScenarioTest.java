@@ -1,8 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.Collections;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
@@ -24,14 +21,16 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The three voters of a shard have different versions of one document. */
 final class DisputedReplicaScenarioTest {

@@ -1,27 +1,28 @@
 package com.kavra.search.simulation.scenario;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobRequest;
-import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.model.job.JobState;
-import com.kavra.search.simulation.engine.Listing;
-import java.util.Map;
+import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.ReplicationSettings;
-import com.kavra.search.model.script.ScriptRequest;
-import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
-import com.kavra.search.replication.simulated.Simulator;
+import com.kavra.search.simulation.engine.Listing;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import com.kavra.search.model.document.WriteRequest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The receipts that jobs leave on a shard are bounded, whatever their batch size and number. */
 final class JobReceiptsScenarioTest {

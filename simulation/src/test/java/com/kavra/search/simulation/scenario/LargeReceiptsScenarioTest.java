@@ -1,28 +1,23 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.model.document.JobTag;
-import com.kavra.search.cluster.shard.protocol.ShardCommand;
-import java.util.stream.Stream;
-import com.kavra.search.model.document.WriteCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.JobTable;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.document.JobTag;
+import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.model.job.JobAction;
-import com.kavra.search.model.job.JobRequest;
-import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import java.time.Duration;
-import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The receipts in one partition exceed a log entry, as those of tasks on release 0.4.0 can. */
@@ -81,7 +76,11 @@ final class LargeReceiptsScenarioTest {
       WriteCondition tag =
           new WriteCondition.InJob(
               new JobTag(
-                  jobId, /* attempt= */ 1, /* stage= */ 0, Long.MIN_VALUE, /* needsReceipt= */ true),
+                  jobId,
+                  /* attempt= */ 1,
+                  /* stage= */ 0,
+                  Long.MIN_VALUE,
+                  /* needsReceipt= */ true),
               WriteCondition.NONE);
       assertThat(
               client.executeBulk(

@@ -34,6 +34,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -47,6 +48,15 @@ final class RecoveryOverlapScenarioTest {
     LOGS,
     WITHHELD_VOTES,
     NODES_AND_METADATA
+  }
+
+  /** What a swap does with its source. */
+  enum SourceAction {
+    BLOCK,
+    /** A deletion, for which the survivor has caught up. */
+    DELETE,
+    /** A deletion, which is deferred because the survivor is behind. */
+    RETAIN
   }
 
   private final RecoveryFixture recovery = new RecoveryFixture(/* seed= */ 1);
@@ -101,19 +111,25 @@ final class RecoveryOverlapScenarioTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, false, NODES",
-    "true, true, NODES",
-    "false, false, NODES",
-    "true, false, LOGS",
-    "true, true, LOGS",
-    "false, false, LOGS",
-    "true, false, WITHHELD_VOTES",
-    "true, true, WITHHELD_VOTES",
-    "false, false, NODES_AND_METADATA"
+    "DELETE, false, NODES",
+    "RETAIN, false, NODES",
+    "DELETE, true, NODES",
+    "RETAIN, true, NODES",
+    "BLOCK, false, NODES",
+    "DELETE, false, LOGS",
+    "RETAIN, false, LOGS",
+    "DELETE, true, LOGS",
+    "RETAIN, true, LOGS",
+    "BLOCK, false, LOGS",
+    "DELETE, false, WITHHELD_VOTES",
+    "RETAIN, false, WITHHELD_VOTES",
+    "DELETE, true, WITHHELD_VOTES",
+    "RETAIN, true, WITHHELD_VOTES",
+    "BLOCK, false, NODES_AND_METADATA"
   })
   void recordedSwapKeepsItsSourceIfTheDestinationIsLost(
-      boolean deletesSource, boolean isSourceMarked, Loss loss) {
-    ShopFixture shop = recoverDuringSwap(deletesSource, isSourceMarked, loss);
+      SourceAction action, boolean isSourceMarked, Loss loss) {
+    ShopFixture shop = recoverDuringSwap(action, isSourceMarked, loss);
 
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
@@ -127,20 +143,20 @@ final class RecoveryOverlapScenarioTest {
     assertThat(shop.readValues("source").values()).containsOnly(3L);
   }
 
-  @Test
-  void recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo() {
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "RETAIN"})
+  void recordedSwapKeepsItsSourceIfTheMetadataGroupIsLostToo(SourceAction action) {
     ShopFixture shop =
-        recoverDuringSwap(
-            /* deletesSource= */ true, /* isSourceMarked= */ false, Loss.NODES_AND_METADATA);
+        recoverDuringSwap(action, /* isSourceMarked= */ false, Loss.NODES_AND_METADATA);
 
     assertThat(shop.readValues(ALIAS).values()).containsOnly(2L);
   }
 
-  @Test
-  void swapThatMayHaveBeenPublishedKeepsItsSourceUnderAnotherName() {
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "RETAIN"})
+  void swapThatMayHaveBeenPublishedKeepsItsSourceUnderAnotherName(SourceAction action) {
     ShopFixture shop =
-        recoverDuringSwap(
-            /* deletesSource= */ true, /* isSourceMarked= */ true, Loss.NODES_AND_METADATA);
+        recoverDuringSwap(action, /* isSourceMarked= */ true, Loss.NODES_AND_METADATA);
 
     Job job = Iterables.getOnlyElement(shop.cluster.getNewestMap().getJobs());
     String retainedName = "replaced-by-task-" + job.id();
@@ -155,13 +171,14 @@ final class RecoveryOverlapScenarioTest {
     assertThat(shop.readValues("destination").values()).containsOnly(3L);
   }
 
-  @Test
-  void lateDeletionOfARevertedSwapLeavesTheSourceServing() {
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "RETAIN"})
+  void lateDeletionOfARevertedSwapLeavesTheSourceServing(SourceAction action) {
     List<ShardCommand> deletions = new ArrayList<>();
     ShopFixture shop =
         recoverDuringSwap(
             FeatureVersion.LATEST,
-            /* deletesSource= */ true,
+            action,
             Loss.NODES,
             fixture ->
                 deletions.add(
@@ -175,12 +192,13 @@ final class RecoveryOverlapScenarioTest {
   }
 
   /** An older controller would publish the swap, and delete the only complete index. */
-  @Test
-  void recoveryDuringASwapWaitsForTheUpgradeOfTheRemainingNodes() {
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "RETAIN"})
+  void recoveryDuringASwapWaitsForTheUpgradeOfTheRemainingNodes(SourceAction action) {
     ShopFixture shop =
         recoverDuringSwap(
             FeatureVersion.V4,
-            /* deletesSource= */ true,
+            action,
             Loss.NODES,
             fixture -> {
               var network = fixture.cluster.getNetwork();
@@ -197,10 +215,10 @@ final class RecoveryOverlapScenarioTest {
   }
 
   private static ShopFixture recoverDuringSwap(
-      boolean deletesSource, boolean isSourceMarked, Loss loss) {
+      SourceAction action, boolean isSourceMarked, Loss loss) {
     return recoverDuringSwap(
         FeatureVersion.LATEST,
-        deletesSource,
+        action,
         loss,
         shop -> {
           if (isSourceMarked) {
@@ -218,11 +236,11 @@ final class RecoveryOverlapScenarioTest {
 
   /**
    * Loses the destination's majority while the swap is pending. Its survivor has only the value 1,
-   * and every node has a voter of the source, which has the value 2.
+   * except with {@code DELETE}. Every node has a voter of the source, which has the value 2.
    */
   private static ShopFixture recoverDuringSwap(
       FeatureVersion version,
-      boolean deletesSource,
+      SourceAction action,
       Loss loss,
       Consumer<ShopFixture> actionAfterLoss) {
     ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5, version);
@@ -246,12 +264,14 @@ final class RecoveryOverlapScenarioTest {
         shop.cluster
             .getNetwork()
             .holdMessages(message -> message.body().toString().contains("FenceSource"));
-    shop.simulator.waitFor(shop.startLiveReindex("destination", deletesSource, 1));
+    shop.simulator.waitFor(shop.startLiveReindex("destination", action != SourceAction.BLOCK, 1));
     while (shop.client.countDocuments("destination") < ShopFixture.DOCUMENT_COUNT) {
       shop.simulator.runFor(Duration.ofMillis(500));
     }
     shop.simulator.runFor(Duration.ofMillis(500));
-    survivor.crash();
+    if (action != SourceAction.DELETE) {
+      survivor.crash();
+    }
     ShopFixture.writeAll(shop.client, ALIAS, 2);
     shop.simulator.runFor(Duration.ofSeconds(8));
     fences.stopHolding();
@@ -271,7 +291,9 @@ final class RecoveryOverlapScenarioTest {
     }
     survivor.ensureRunning();
     shop.simulator.runFor(Duration.ofSeconds(15));
-    assertThat(shop.cluster.getNewestMap().getSchemaChanges()).hasSize(1);
+    assertThat(shop.cluster.getNewestMap().getSchemaChanges())
+        .singleElement()
+        .matches(change -> change.deletedIndices().isEmpty() == (action != SourceAction.DELETE));
     actionAfterLoss.accept(shop);
     boolean losesMetadataGroup = loss == Loss.NODES_AND_METADATA;
     if (losesMetadataGroup) {

@@ -1,22 +1,24 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.job.JobLimits;
-import com.kavra.search.cluster.job.JobService;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.kavra.search.model.script.ScriptRequest;
-import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A recovery cannot cancel a job that is not in the cluster map. */
 final class UnregisteredJobRecoveryTest {
   private static final String INDEX = SimulatedCluster.INDEX_NAME;

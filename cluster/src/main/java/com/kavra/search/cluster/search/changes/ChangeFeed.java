@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.search.changes;
 
-import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.google.common.collect.Lists;
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -58,7 +58,10 @@ public final class ChangeFeed {
 
   /** Returns the changes from {@code positions} on, or without those only the current positions. */
   public CompletableFuture<Changes> readChanges(
-      JobIndex source, @Nullable List<ChangePosition> positions, DistinctReplicas replicas, MemoryAccount account) {
+      JobIndex source,
+      @Nullable List<ChangePosition> positions,
+      DistinctReplicas replicas,
+      MemoryAccount account) {
     return dispatcher.runRead(
         ReadMessages.DEFAULT_TIMEOUT,
         account,

@@ -1,12 +1,13 @@
 package com.kavra.search.cluster.search.changes;
 
-import java.util.Comparator;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.kavra.search.engine.DocumentRevision;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.job.ChangePosition;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,16 +1,17 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.model.cluster.ClusterMap;
+import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
-import java.util.HashSet;
-import java.util.List;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.ShardInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+
 /**
  * Makes successive reads of one index use different replicas of each partition. The sole voter of a
  * shard may answer all of them. One instance serves one read, in its {@link ReadScope}.
@@ -44,14 +45,15 @@ public final class DistinctReplicas {
                     new ReadPlan.Route(
                         route.target(),
                         route.replicas().stream()
-                            .filter(node -> listCopies(route, node).noneMatch(earlierCopies::contains))
+                            .filter(
+                                node -> listCopies(route, node).noneMatch(earlierCopies::contains))
                             .toList()))
             .toList());
   }
 
   /**
-   * Records the replicas of {@code replies}. Throws a 503 if one has answered an earlier read, since
-   * a read uses every replica once it is redirected, or once those of its plan have failed.
+   * Records the replicas of {@code replies}. Throws a 503 if one has answered an earlier read,
+   * since a read uses every replica once it is redirected, or once those of its plan have failed.
    */
   public void recordReplies(List<? extends NodeReply<?>> replies, ClusterMap map) {
     Set<Copy> copies = new HashSet<>();

@@ -1,10 +1,9 @@
 package com.kavra.search.cluster.search.get;
 
-import com.kavra.search.cluster.search.fanout.DistinctReplicas;
-import com.kavra.search.model.job.JobIndex;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
@@ -27,6 +26,7 @@ import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.transport.Lane;

@@ -1,16 +1,16 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.cluster.search.fanout.DistinctReplicas;
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.SearchTrace.Phase;
 import com.kavra.search.cluster.search.UsedStatistics;
+import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;

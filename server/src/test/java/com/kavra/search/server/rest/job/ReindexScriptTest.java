@@ -5,39 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.reflect.Reflection;
-import com.kavra.search.cluster.ClusterAdmin;
-import com.kavra.search.cluster.ClusterMapSource;
-import com.kavra.search.cluster.job.JobContext;
-import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.job.RemoteSource;
-import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.search.result.FetchedDocument;
-import com.kavra.search.model.IndexId;
-import com.kavra.search.model.NodeId;
-import com.kavra.search.model.cluster.ClusterMap;
-import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.document.WriteAction;
-import com.kavra.search.model.document.WriteCondition;
-import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
-import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
 import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobRequest;
-import com.kavra.search.model.job.JobState;
-import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.script.ScriptRequest;
-import com.kavra.search.scheduler.ThreadSerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -101,14 +82,14 @@ final class ReindexScriptTest {
         ScriptRequest.create(
             "ctx._source.terms = params.terms", Map.of("terms", "x".repeat(PARAMETER_BYTES)));
     return runner.startJob(
-            new JobRequest(
-                new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, script),
-                "{}",
-                DOCUMENT_COUNT,
-                Long.MAX_VALUE,
-                /* proceedsAfterConflicts= */ false,
-                /* timeoutMillis= */ 1000),
-            new OnePageSource());
+        new JobRequest(
+            new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, script),
+            "{}",
+            DOCUMENT_COUNT,
+            Long.MAX_VALUE,
+            /* proceedsAfterConflicts= */ false,
+            /* timeoutMillis= */ 1000),
+        new OnePageSource());
   }
 
   private void recordMemory(List<WriteRequest> requests) {

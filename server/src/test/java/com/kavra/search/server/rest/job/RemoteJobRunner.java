@@ -1,33 +1,34 @@
 package com.kavra.search.server.rest.job;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.ClusterAdmin;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.cluster.ClusterMapSource;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import com.kavra.search.model.IndexId;
-import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.job.Job;
 import com.kavra.search.cluster.job.JobContext;
-import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.cluster.job.JobService;
-import com.kavra.search.model.job.JobState;
-import java.util.List;
-import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.scheduler.memory.MemoryBudget;
-import com.kavra.search.model.NodeId;
-import com.kavra.search.engine.OperationOutcome;
-import java.util.Random;
 import com.kavra.search.cluster.job.RemoteSource;
-import com.kavra.search.scheduler.ThreadSerialExecutor;
+import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import com.google.common.reflect.Reflection;
+import com.kavra.search.model.job.Job;
+import com.kavra.search.model.job.JobRequest;
+import com.kavra.search.model.job.JobState;
+import com.kavra.search.model.mapping.IndexSettings;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.scheduler.ThreadSerialExecutor;
+import com.kavra.search.scheduler.memory.MemoryBudget;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Runs remote reindexes without a cluster. Every write creates its document. */
 final class RemoteJobRunner implements AutoCloseable {
@@ -66,7 +67,9 @@ final class RemoteJobRunner implements AutoCloseable {
   /** Completes when the job has ended. */
   CompletableFuture<Job> startJob(JobRequest request, RemoteSource source) {
     return service.startJob(
-        request, source, new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ true));
+        request,
+        source,
+        new JobService.Options(JobState.UNTHROTTLED, /* waitsForCompletion= */ true));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.kavra.search.server.rest.job;
 
-import com.kavra.search.model.job.JobCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +11,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.job.JobAction;
+import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobRequest;
 import com.kavra.search.model.job.JobResult;
 import com.kavra.search.model.job.JobState;
