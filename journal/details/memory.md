@@ -49,6 +49,7 @@ write may expand to on a replica.
 | Condition | Result |
 |---|---|
 | One request needs over an eighth of the heap | 413 |
+| A request is refused while it and its sub-requests and arriving replies on the node need over 11/16 of the budget | 413. A read that has sent a hedge first runs once more. |
 | The budget is 75% full | 429 for requests that hold over 1 MB |
 | 87.5% full | 429 for those over 64 KB |
 | Full | 429 for all but health and metrics |

@@ -113,7 +113,7 @@ public final class BinaryReader {
   public String readString() {
     int length = readVarInt();
     int start = skipBytes(length);
-    return new String(buffer, start, length, UTF_8);
+    return length == 0 ? "" : new String(buffer, start, length, UTF_8);
   }
 
   /** Reads one of {@code constants}, which is the result of the enum's {@code values()}. */

@@ -29,6 +29,16 @@ public final class MemoryAccount implements AutoCloseable {
   @GuardedBy("this")
   private boolean isClosed;
 
+  @GuardedBy("this")
+  private boolean hasGroup;
+
+  @GuardedBy("this")
+  private long groupId;
+
+  /** What this account has added to the sum of its group. */
+  @GuardedBy("this")
+  private long groupShareBytes;
+
   /** Holds the results of the shared work that the request has run, in the budget of that work. */
   @GuardedBy("this")
   private @Nullable MemoryAccount sharedResultAccount;
@@ -47,6 +57,18 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   /**
+   * Makes this account one of several that a request has on this node, and leaves any earlier
+   * group. If they fill the budget together, a refusal is a 413, because no retry would succeed.
+   */
+  public synchronized void joinGroup(long newGroupId) {
+    budget.addGroupBytes(groupId, -groupShareBytes);
+    groupShareBytes = 0;
+    groupId = newGroupId;
+    hasGroup = true;
+    updateGroupShare();
+  }
+
+  /**
    * Reserves {@code byteCount} more.
    *
    * @throws KavraException a 413 if no request may hold that much, or a 429 if other requests hold
@@ -60,12 +82,15 @@ public final class MemoryAccount implements AutoCloseable {
       } catch (KavraException e) {
         if (requestAccount != null && e.getType() == ErrorType.BUSY) {
           requestAccount.checkSharedWorkFitsAlone(missingBytes);
+        } else if (hasGroup && e.getType() == ErrorType.BUSY) {
+          budget.checkGroupFitsAlone(groupId, missingBytes);
         }
         throw e;
       }
       recordGrowth(missingBytes);
     }
     reservedBytes += byteCount;
+    updateGroupShare();
   }
 
   /** Counts {@code byteCount} more whatever the limits, for work that may not be refused. */
@@ -154,6 +179,17 @@ public final class MemoryAccount implements AutoCloseable {
       recordGrowth(growthBytes);
     }
     reservedBytes = newReservedBytes;
+    updateGroupShare();
+  }
+
+  @GuardedBy("this")
+  private void updateGroupShare() {
+    long shareBytes =
+        hasGroup && !isClosed && reservedBytes > MemoryBudget.MAX_SMALL_REQUEST_BYTES
+            ? roundUpToGranule(reservedBytes)
+            : 0;
+    budget.addGroupBytes(groupId, shareBytes - groupShareBytes);
+    groupShareBytes = shareBytes;
   }
 
   @GuardedBy("this")

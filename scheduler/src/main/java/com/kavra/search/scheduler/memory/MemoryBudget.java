@@ -1,6 +1,7 @@
 package com.kavra.search.scheduler.memory;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * large requests are refused while small ones are still served. Thread-safe.
  */
 public final class MemoryBudget {
-  private static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
+  static final long MAX_SMALL_REQUEST_BYTES = 64 << 10;
   private static final long MAX_MEDIUM_REQUEST_BYTES = 1 << 20;
 
   /** Lets a search build about as much field data as the cache can hold, a third of the heap. */
@@ -32,6 +33,9 @@ public final class MemoryBudget {
 
   private final Supplier<MemoryBudget> sharedWorkBudget;
   private final LongAdder refusalCount = new LongAdder();
+
+  /** Omits small accounts, so that ordinary requests never write to it. */
+  private final AtomicLongMap<Long> bytesByGroupId = AtomicLongMap.create();
 
   public MemoryBudget(long limitBytes) {
     this(limitBytes, () -> false);
@@ -105,6 +109,25 @@ public final class MemoryBudget {
       throw ErrorType.TOO_LARGE.createException(
           "the search needs at least %d bytes of memory to build field data, and the limit beside the node's data is %d bytes; sort or aggregate on fewer fields, or raise the heap size",
           sharedWorkBytes, maxBytes);
+    }
+  }
+
+  /**
+   * Throws a 413 if a group that was refused {@code byteCount} more leaves so little to other
+   * requests that they are not the cause. The threshold lies between the limit of one request and
+   * that of all large ones, since even an idle node has small accounts.
+   */
+  void checkGroupFitsAlone(long groupId, long byteCount) {
+    long groupBytes = bytesByGroupId.get(groupId) + byteCount;
+    if (groupBytes > limitBytes / 16 * 11) {
+      throw new GroupLimitException(groupBytes, getMaxRequestBytes());
+    }
+  }
+
+  /** {@code byteCount} may be negative. */
+  void addGroupBytes(long groupId, long byteCount) {
+    if (byteCount != 0 && bytesByGroupId.addAndGet(groupId, byteCount) == 0) {
+      bytesByGroupId.removeIfZero(groupId);
     }
   }
 

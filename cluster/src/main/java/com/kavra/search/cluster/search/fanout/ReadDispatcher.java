@@ -9,6 +9,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.memory.GroupLimitException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
@@ -179,6 +180,7 @@ public final class ReadDispatcher {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final ReadScope scope;
     private boolean mapRefreshed;
+    private boolean wasRepeatedAfterHedge;
     private @Nullable Backoff backoff;
 
     Execution(Read<T> read, Duration timeout, MemoryAccount memoryAccount) {
@@ -216,9 +218,28 @@ public final class ReadDispatcher {
         retryAfterSchemaChange(failure);
       } else if (mayDependOnMap(failure.getType()) && !mapRefreshed) {
         retryIfMapChanges(scope.confirmLatestMap(), usedMap, failure);
+      } else if (failure.getType() == ErrorType.TOO_LARGE && scope.hasHedge()) {
+        retryWithoutEarlyHedges(failure);
       } else {
         result.completeExceptionally(failure);
       }
+    }
+
+    /** A 413 is final, so the duplicate work and reply of a hedge must not be its cause. */
+    private void retryWithoutEarlyHedges(KavraException failure) {
+      if (wasRepeatedAfterHedge) {
+        result.completeExceptionally(
+            failure instanceof GroupLimitException
+                ? new KavraException(
+                    ErrorType.BUSY,
+                    "the node has no memory for the replies of a stalled replica and of its substitute; retry later")
+                : failure);
+        return;
+      }
+      wasRepeatedAfterHedge = true;
+      scope.discardAttempt();
+      scope.markExpensive();
+      start();
     }
 
     /** A newer map may have the index, a field, a higher limit, or an alias that allows the key. */

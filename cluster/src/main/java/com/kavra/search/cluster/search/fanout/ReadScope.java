@@ -21,6 +21,7 @@ import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,7 +55,6 @@ public final class ReadScope implements Executor {
   private final AtomicReference<@Nullable BarrierStart> barrierStart = new AtomicReference<>();
   private final Executor owner = MoreExecutors.newSequentialExecutor(Runnable::run);
   private final MemoryAccount memoryAccount;
-  private final ArrivingReplies arrivingReplies;
   private final ReadDispatcher dispatcher;
   private final CompletableFuture<?> result;
   private final long searchId;
@@ -64,6 +64,7 @@ public final class ReadScope implements Executor {
   private final AtomicLong temporaryBytes = new AtomicLong();
   private volatile boolean expensive;
   private volatile boolean hasReplicaFailed;
+  private volatile boolean hasHedge;
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private final SilencedPeers silencedPeers = new SilencedPeers();
@@ -90,7 +91,7 @@ public final class ReadScope implements Executor {
     this.timeout = timeout;
     deadlineNanos = dispatcher.getNowNanos() + timeout.toNanos();
     this.memoryAccount = memoryAccount;
-    arrivingReplies = new ArrivingReplies(memoryAccount);
+    memoryAccount.joinGroup(searchId);
   }
 
   /** Runs {@code task} as the owner of the read. An exception fails the read. */
@@ -212,6 +213,7 @@ public final class ReadScope implements Executor {
   /** Releases the sub-requests and the memory of an attempt whose results will not be used. */
   public void discardAttempt() {
     releaseAllRequests();
+    hasHedge = false;
     memoryAccount.release(replyBytes.getAndSet(0) + temporaryBytes.getAndSet(0));
   }
 
@@ -248,7 +250,12 @@ public final class ReadScope implements Executor {
 
   /** Must precede a request that repeats one in flight. */
   public void recordHedge() {
-    arrivingReplies.recordHedge();
+    hasHedge = true;
+  }
+
+  /** Returns whether the current attempt may hold two replies with the same content. */
+  boolean hasHedge() {
+    return hasHedge;
   }
 
   /** Exempts the read from early hedging. */
@@ -344,7 +351,8 @@ public final class ReadScope implements Executor {
             ? Transport.NO_LOCAL_TIMEOUT
             : Duration.ofNanos(deadlineNanos - sendNanos).plusSeconds(1);
     peer.addOutstandingReads(1);
-    ReplyReservation reservation = new ReplyReservation(request, arrivingReplies);
+    ReplyReservation reservation =
+        request.createReplyReservation(memoryAccount.getBudget(), searchId);
     CompletableFuture<R> response =
         dispatcher
             .getTransport()
@@ -359,6 +367,7 @@ public final class ReadScope implements Executor {
                   }
                   reservation.reserveBytes(byteCount);
                 });
+    reservation.attachResponse(response);
     if (isClosed()) {
       // The scope may have sent its release before the message.
       sendRelease(request);
@@ -372,9 +381,9 @@ public final class ReadScope implements Executor {
           execute(
               () -> {
                 // The handler reserves the decoded reply, if it keeps it.
-                reservation.releaseOrThrowRefusal();
+                KavraException refusal = reservation.releaseAccount();
                 silencedPeers.recordOutcome(request, failure);
-                handler.accept(value, failure);
+                handler.accept(value, refusal == null ? failure : refusal);
               });
         });
   }
@@ -433,6 +442,9 @@ public final class ReadScope implements Executor {
 
   private static void recordOutcome(PeerState peer, @Nullable Throwable failure) {
     peer.addOutstandingReads(-1);
+    if (failure instanceof CancellationException) {
+      return;
+    }
     if (failure == null || !(KavraException.unwrap(failure) instanceof TransportException error)) {
       peer.recordResponse();
     } else if (error.getReason() == TransportException.Reason.UNREACHABLE

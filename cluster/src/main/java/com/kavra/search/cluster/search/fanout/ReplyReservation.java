@@ -3,24 +3,30 @@ package com.kavra.search.cluster.search.fanout;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.memory.MemoryBudget;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of one large reply of another node, from its first bytes until it is decoded.
  * Thread-safe.
  *
- * <p>It has an account of its own, so that a hedged reply cannot give a read that fits a final 413.
+ * <p>It has an account of its own, in the group of its read, so that a hedged reply does not count
+ * against the limit of one request while the node has room.
  */
 final class ReplyReservation {
   private final SubRequest request;
-  private final ArrivingReplies replies;
+  private final MemoryBudget budget;
+  private final long searchId;
   private @Nullable MemoryAccount account;
+  private @Nullable Future<?> response;
   private boolean isReleased;
   private @Nullable KavraException refusal;
 
-  ReplyReservation(SubRequest request, ArrivingReplies replies) {
+  ReplyReservation(SubRequest request, MemoryBudget budget, long searchId) {
     this.request = request;
-    this.replies = replies;
+    this.budget = budget;
+    this.searchId = searchId;
   }
 
   /** Throws if the reply must be discarded, because it is abandoned or exceeds a memory limit. */
@@ -29,26 +35,43 @@ final class ReplyReservation {
       throw new KavraException(ErrorType.UNAVAILABLE, "the sub-request was abandoned");
     }
     if (account == null) {
-      account = replies.openAccount();
+      account = budget.openAccount();
+      account.joinGroup(searchId);
     }
     try {
       account.reserve(byteCount);
-      replies.addBytes(byteCount);
     } catch (KavraException e) {
-      refusal = replies.classifyRefusal(e, byteCount);
-      throw refusal;
+      refusal = e;
+      throw e;
     }
   }
 
-  /** A refusal fails the read: the limit is the coordinator's, so no other replica would help. */
-  synchronized void releaseOrThrowRefusal() {
+  /** Records the transport's future, whose completion must lead to {@link #releaseAccount}. */
+  void attachResponse(Future<?> newResponse) {
+    synchronized (this) {
+      response = newResponse;
+    }
+    cancelIfAbandoned();
+  }
+
+  /** A paused sender would otherwise keep the memory reserved until the transport's timeout. */
+  void cancelIfAbandoned() {
+    Future<?> arrivingResponse;
+    synchronized (this) {
+      arrivingResponse = account == null || request.isInFlight() ? null : response;
+    }
+    if (arrivingResponse != null) {
+      arrivingResponse.cancel(/* mayInterruptIfRunning= */ false);
+    }
+  }
+
+  /** Returns the 413 or 429 for which the reply was discarded, if any. */
+  synchronized @Nullable KavraException releaseAccount() {
     isReleased = true;
+    response = null;
     if (account != null) {
-      replies.addBytes(-account.getReservedBytes());
       account.close();
     }
-    if (refusal != null && request.isInFlight()) {
-      throw refusal;
-    }
+    return refusal;
   }
 }

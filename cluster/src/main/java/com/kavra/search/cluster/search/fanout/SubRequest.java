@@ -1,7 +1,9 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message of a read to one node, from its sending until the node holds nothing for it.
@@ -31,6 +33,7 @@ public final class SubRequest {
   private volatile boolean straggling;
   private volatile boolean blocked;
   private volatile boolean hasRun;
+  private volatile @Nullable ReplyReservation replyReservation;
 
   /** The watchdog's notes, confined to its executor. */
   final Watchdog.Watch watch = new Watchdog.Watch();
@@ -76,9 +79,21 @@ public final class SubRequest {
     return state.compareAndSet(State.IN_FLIGHT, pinned ? State.PINNED : State.ENDED);
   }
 
+  /** Returns the reservation of the reply, which {@link #markEnded} cancels. */
+  ReplyReservation createReplyReservation(MemoryBudget budget, long searchId) {
+    ReplyReservation reservation = new ReplyReservation(this, budget, searchId);
+    replyReservation = reservation;
+    return reservation;
+  }
+
   /** Ends the request and returns the state that it was in. */
   State markEnded() {
-    return state.getAndSet(State.ENDED);
+    State previousState = state.getAndSet(State.ENDED);
+    ReplyReservation reservation = replyReservation;
+    if (previousState == State.IN_FLIGHT && reservation != null) {
+      reservation.cancelIfAbandoned();
+    }
+    return previousState;
   }
 
   /** Returns whether the node is believed to make no progress. Its reply is still welcome. */

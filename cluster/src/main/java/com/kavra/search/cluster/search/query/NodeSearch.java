@@ -73,7 +73,7 @@ final class NodeSearch {
             })
         .thenCompose(
             merged ->
-                fetchDocuments(selectHitsToFetch(merged))
+                fetchFromViews(selectHitsToFetch(merged))
                     .thenApply(documents -> createReply(merged, documents)));
   }
 
@@ -115,11 +115,24 @@ final class NodeSearch {
                       request.limits().samplesValues()));
             })
         .thenCompose(this::mergeResults)
-        .thenApply(PartialResult::result);
+        .thenApply(
+            merged -> {
+              read.releaseLocalReply(merged.result()::estimateMemoryBytes);
+              return merged.result();
+            });
   }
 
   /** Returns the documents of {@code hits}, whose source ordinals are indexes of views. */
   CompletableFuture<List<FetchedDocument>> fetchDocuments(List<RankedHit> hits) {
+    return fetchFromViews(hits)
+        .thenApply(
+            documents -> {
+              read.releaseLocalReply(() -> QueryReply.sumMemoryBytes(documents));
+              return documents;
+            });
+  }
+
+  private CompletableFuture<List<FetchedDocument>> fetchFromViews(List<RankedHit> hits) {
     return new HitGroups(hits, RankedHit::sourceOrdinal)
         .fetchAll(
             (viewIndex, viewHits) -> {
@@ -299,6 +312,11 @@ final class NodeSearch {
             || !isCountFinal
             || documents.size() < merged.result().hits().size())) {
       read.pinSnapshots(Duration.ofMillis(request.leaseMillis()), this);
+      // The merge of several shards is a new result, beside those that this search retains.
+      read.releaseLocalReply(
+          () ->
+              (shardResults.size() == 1 ? estimateRetainedBytes() : 0)
+                  + QueryReply.sumMemoryBytes(documents));
     }
     List<ShardProgress> shards = ShardProgress.readFromViews(read.getViews());
     return new QueryReply(

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class ActiveRead {
   private final long arrivalNanos;
   private final AtomicLong queueNanos = new AtomicLong();
   private final long searchId;
+  private final boolean hasLocalCoordinator;
   private final IndexId indexId;
   private final MemoryAccount memoryAccount;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -67,6 +69,7 @@ public final class ActiveRead {
       WorkerProgress workerProgress,
       SerialExecutor clock,
       long searchId,
+      boolean hasLocalCoordinator,
       IndexId indexId,
       TaskTraits traits,
       long timeoutNanos) {
@@ -78,6 +81,8 @@ public final class ActiveRead {
     this.searchId = searchId;
     this.indexId = indexId;
     this.memoryAccount = scheduler.getMemoryBudget().openAccount();
+    memoryAccount.joinGroup(searchId);
+    this.hasLocalCoordinator = hasLocalCoordinator;
     this.deadlineNanos = arrivalNanos + timeoutNanos;
     this.expiryNanos = deadlineNanos;
   }
@@ -120,6 +125,16 @@ public final class ActiveRead {
   /** Returns the memory that finished tasks have reserved, except {@code retainedBytes}. */
   public void releaseMemoryBeyond(long retainedBytes) {
     memoryAccount.release(Math.max(0, memoryAccount.getReservedBytes() - retainedBytes));
+  }
+
+  /**
+   * Returns the memory of a reply to the budget if the coordinator is this node. That reserves the
+   * same objects, and holds them at least as long as this read.
+   */
+  public void releaseLocalReply(LongSupplier replyBytes) {
+    if (hasLocalCoordinator) {
+      memoryAccount.release(replyBytes.getAsLong());
+    }
   }
 
   /** Runs the task that {@code taskFactory} creates, on the worker that {@code view} prefers. */

@@ -231,6 +231,7 @@ public final class ReadServer {
             workerProgress,
             executor,
             request.searchId(),
+            /* hasLocalCoordinator= */ sender.equals(transport.getLocalNodeId()),
             request.indexId(),
             new ActiveRead.TaskTraits(shape, request.toleratesQueueing(), handler.precedesQuery()),
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));

@@ -7,11 +7,14 @@ import com.kavra.search.cluster.search.get.GetResult;
 import com.kavra.search.cluster.search.get.GetService;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -54,6 +57,38 @@ final class ReadResourcesTest {
     cluster.changeMap(new MapChange.PutIndex(changed));
 
     assertThat(cluster.simulator.waitFor(read)).hasSize(ReadCluster.SLOT_COUNT);
+  }
+
+  /** One request may hold 64 MiB, and all large ones 96 MiB. */
+  @ParameterizedTest
+  @CsvSource({"1, 50, 200, 2", "2, 50, 429, 2", "1, 65, 413, 2", "2, 65, 413, 2", "0, 65, 413, 1"})
+  void duplicateReplyOfAHedgeIsNeverTheCauseOfA413(
+      int hedgedAttemptCount, int replyMebibytes, int expectedStatus, int expectedAttemptCount) {
+    coordinator.memoryBudget = new MemoryBudget(128 << 20);
+    List<Boolean> expensiveByAttempt = new ArrayList<>();
+
+    CompletableFuture<Integer> status =
+        coordinator
+            .dispatcher
+            .runRead(
+                ReadMessages.DEFAULT_TIMEOUT,
+                (scope, _) -> {
+                  expensiveByAttempt.add(scope.isExpensive());
+                  try (MemoryAccount duplicate = coordinator.memoryBudget.openAccount()) {
+                    if (expensiveByAttempt.size() <= hedgedAttemptCount) {
+                      scope.recordHedge();
+                      duplicate.joinGroup(scope.getSearchId());
+                      duplicate.reserve((long) replyMebibytes << 20);
+                    }
+                    scope.reserveReply((long) replyMebibytes << 20);
+                  }
+                  return CompletableFuture.completedFuture(200);
+                })
+            .exceptionally(failure -> KavraException.from(failure).getType().getHttpStatus());
+
+    assertThat(cluster.simulator.waitFor(status)).isEqualTo(expectedStatus);
+    assertThat(expensiveByAttempt).isEqualTo(List.of(false, true).subList(0, expectedAttemptCount));
+    assertThat(coordinator.memoryBudget.getUsedBytes()).isZero();
   }
 
   @Test

@@ -30,7 +30,9 @@ public sealed interface PartialAggregation
     METRIC,
     DISTINCT,
     HITS,
-    DISTRIBUTION
+    DISTRIBUTION;
+
+    private static final Tag[] VALUES = values();
   }
 
   /** The state of a metric aggregation. */
@@ -218,7 +220,7 @@ public sealed interface PartialAggregation
 
   private static PartialAggregation read(BinaryReader reader) {
     ValueFormat format = ValueFormat.CODEC.read(reader);
-    return switch (reader.readEnum(Tag.values())) {
+    return switch (reader.readEnum(Tag.VALUES)) {
       case BUCKETS ->
           new Buckets(
               format,
@@ -233,8 +235,8 @@ public sealed interface PartialAggregation
               format,
               new ValueSummary(
                   reader.readVarLong(),
-                  new PreciseSum(reader.readDouble(), reader.readDouble()),
-                  new PreciseSum(reader.readDouble(), reader.readDouble()),
+                  PreciseSum.read(reader),
+                  PreciseSum.read(reader),
                   reader.readDouble(),
                   reader.readDouble()));
     };

@@ -1,6 +1,9 @@
 package com.kavra.search.engine.search.result;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.DateMath;
@@ -11,6 +14,7 @@ import com.kavra.search.model.search.DateRounding;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +30,16 @@ public record ValueFormat(Kind kind, String datePattern) {
   public static final Comparator<ValueFormat> PRECEDENCE =
       Comparator.comparing(ValueFormat::kind).thenComparing(ValueFormat::datePattern);
 
+  /** Shared, since a reply has a format in each metric of each bucket. */
+  private static final ImmutableMap<Kind, ValueFormat> FORMATS_WITHOUT_PATTERN =
+      Maps.toMap(EnumSet.allOf(Kind.class), kind -> new ValueFormat(kind, ""));
+
+  private static final Kind[] KINDS = Kind.values();
+
   static final Codec<ValueFormat> CODEC =
       Codec.of(
           (writer, format) -> writer.writeEnum(format.kind).writeString(format.datePattern),
-          reader -> new ValueFormat(reader.readEnum(Kind.values()), reader.readString()));
+          ValueFormat::read);
 
   /** The families of field types, in ascending {@link #PRECEDENCE}. */
   public enum Kind {
@@ -107,6 +117,14 @@ public record ValueFormat(Kind kind, String datePattern) {
           "invalid date [%s] in aggregation [%s]: %s",
           date.asText(), aggregation.name(), e.getMessage());
     }
+  }
+
+  private static ValueFormat read(BinaryReader reader) {
+    Kind kind = reader.readEnum(KINDS);
+    String datePattern = reader.readString();
+    return datePattern.isEmpty()
+        ? Objects.requireNonNull(FORMATS_WITHOUT_PATTERN.get(kind))
+        : new ValueFormat(kind, datePattern);
   }
 
   ValueFormat merge(ValueFormat other) {
