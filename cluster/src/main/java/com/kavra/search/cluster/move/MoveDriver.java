@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * any, abort requested   target: Abort
  * NOT_STARTED            export, download, then target: Import
  * IMPORTING              warm-up, target: ApplyChanges until the rest fits one batch,
- *                        then source: Fence, then target: Activate
+ *                        then source: Fence, then target: the rest, and Activate
  * </pre>
  *
  * A deposed leader's driver is harmless: it reads only committed state, and both logs refuse a step
@@ -84,6 +84,9 @@ final class MoveDriver {
   /** At most 512 KiB of ids in one log entry. */
   private static final int BATCH_ID_COUNT = 1024;
 
+  /** A fenced partition waits this many retry delays for the schema that its target has. */
+  private static final int MAX_SCHEMA_WAIT_COUNT = 10;
+
   private final ShardReplica source;
   private final MoveContext context;
   private final ExportBatcher batcher;
@@ -93,6 +96,7 @@ final class MoveDriver {
   private final ShardLocation target;
   private final long term;
   private final CatchUpControl catchUp = new CatchUpControl();
+  private final LateFieldCheck lateFields;
 
   /** The ids from {@link #idCursor} that an incomplete target is not known to have. */
   private final Set<String> missingIds = new LinkedHashSet<>();
@@ -102,6 +106,7 @@ final class MoveDriver {
   private @Nullable String catchUpFailure;
   private ShardLocation lastTargetVoters;
   private int smallBacklogCount;
+  private int schemaWaitCount;
   private long copiedBytes;
   private long targetSequenceNumber;
   private long fenceStartNanos;
@@ -129,6 +134,7 @@ final class MoveDriver {
     this.term = term;
     target = requireNonNull(getPartitionState().successor());
     lastTargetVoters = target;
+    lateFields = new LateFieldCheck(source.getStateMachine(), outgoing);
   }
 
   void start() {
@@ -212,8 +218,14 @@ final class MoveDriver {
         } else if (!isWarmedUp) {
           isWarmedUp = true;
           continueAfter(warmUpTarget(), _ -> chooseStep(state));
-        } else {
+        } else if (!lateFields.hasUncheckedChanges(state)) {
           sendChanges(state);
+        } else if (lateFields.needsNewestEpoch(state)) {
+          continueAfter(
+              context.shardClient().execute(target, new ShardCommand.DescribeShard(), CommandResult.ShardContent.class),
+              content -> checkStoredChanges(state, content.schema().epoch()));
+        } else {
+          checkStoredChanges(state, state.oldestSchemaEpoch());
         }
       }
     }
@@ -332,6 +344,32 @@ final class MoveDriver {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  private void checkStoredChanges(TargetState state, long targetEpoch) {
+    if (targetEpoch > getMetadata().getSchema().epoch()) {
+      awaitSchema();
+      return;
+    }
+    schemaWaitCount = 0;
+    if (!lateFields.checkNextChanges(state)) {
+      abortMove("a field was mapped after the write of a document that the target has analysed");
+    } else if (lateFields.hasUncheckedChanges(state)) {
+      continueAfter(CompletableFuture.completedFuture(state), _ -> checkStoredChanges(state, targetEpoch));
+    } else {
+      sendChanges(state);
+    }
+  }
+
+  private void awaitSchema() {
+    if (++schemaWaitCount > MAX_SCHEMA_WAIT_COUNT) {
+      catchUpFailure = "the source lacks a schema change that the target has";
+      if (getPartitionState().phase() == PartitionPhase.FENCED) {
+        abortMove(catchUpFailure);
+        return;
+      }
+    }
+    source.scheduleWhileOpen(RETRY_DELAY, this::start);
+  }
+
   private void sendChanges(TargetState state) {
     // The controller aborts such a move only after its next load report, which may be too late.
     if (getPartitionState().phase() != PartitionPhase.FENCED
@@ -354,10 +392,6 @@ final class MoveDriver {
           source.getWriterExecutor().getMonotonicNanos());
     }
     ChangeBatch changes = collectChanges(state, endSequenceNumber);
-    if (hasUnindexedField(changes)) {
-      abortMove("a field was mapped after the write of a document that the target would analyse");
-      return;
-    }
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
     if (!isFenceQuorumApplied
         && ((isCaughtUp && wasCaughtUp)
@@ -368,8 +402,9 @@ final class MoveDriver {
     }
     wasCaughtUp = isCaughtUp;
     // Parts need no disk reserve on the target, for which a fenced partition must not wait.
+    // The activation carries no document, because LateFieldCheck must precede it.
     if (changes.encodedStates().length > MAX_PART_BYTES
-        || (isFenceQuorumApplied && !isCaughtUp && catchUpFailure != null)) {
+        || (isFenceQuorumApplied && changes.encodedStates().length > 0 && (isCaughtUp || catchUpFailure != null))) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
       activateTarget(
@@ -392,17 +427,6 @@ final class MoveDriver {
       return;
     }
     abortMove("the receipts of running tasks exceed one log entry");
-  }
-
-  /**
-   * The target analyses changed documents under its current mapping, so the cutover would add
-   * matches without a write. The next move's export keeps them as they are indexed.
-   */
-  private boolean hasUnindexedField(ChangeBatch changes) {
-    return getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V3)
-        && Streams.stream(outgoing.getChangedIds(changes.firstSequenceNumber()))
-            .takeWhile(change -> change.getKey() < changes.endSequenceNumber())
-            .anyMatch(change -> getEngine().hasUnindexedField(move.partition(), change.getValue()));
   }
 
   private void abortMove(String reason) {

@@ -90,6 +90,11 @@ public final class DynamicTemplate {
     return builder.build();
   }
 
+  /** Returns false if no field of this template indexes a null or copies it to another field. */
+  boolean mayIndexNull() {
+    return mapping.findValue("null_value") != null || mapping.findValue("copy_to") != null;
+  }
+
   public boolean mapsPoint() {
     return mapping.path("type").asString("").equals(FieldType.GEO_POINT.toString());
   }

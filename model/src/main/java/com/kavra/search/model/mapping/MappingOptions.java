@@ -106,6 +106,11 @@ public final class MappingOptions {
         .orElse(null);
   }
 
+  /** Returns whether a dynamic field may index a null, which adds no field by itself. */
+  public boolean mayIndexUnmappedNull() {
+    return templates.stream().anyMatch(DynamicTemplate::mayIndexNull);
+  }
+
   /** Returns the time of {@link #findTemplate} for one byte, relative to that of parsing it. */
   public long estimateTemplateCost() {
     return templates.stream().mapToLong(DynamicTemplate::getMatchingCost).sum();

@@ -1,5 +1,7 @@
 package com.kavra.search.simulation.engine;
 
+import com.google.common.collect.TreeBasedTable;
+import com.google.common.collect.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
@@ -72,6 +74,10 @@ public final class MemoryEngine implements ShardEngine {
   private final Executor fileExecutor;
   private final EngineObserver observer;
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
+
+  /** For each top-level field that was added since this engine opened. */
+  private final Table<PartitionId, String, Long> firstIndexedSequenceNumbers = TreeBasedTable.create();
+
   private byte[] sourcePadding = {};
   private long metadataShareBytes = Long.MAX_VALUE;
   private boolean isBufferFull;
@@ -97,6 +103,16 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public void setSchema(IndexSchema schema) {
+    if (changedMapping != null) {
+      schema.mapping().getFields().stream()
+          .skip(changedMapping.getFields().size())
+          .forEach(
+              field ->
+                  partitions.forEach(
+                      (id, partition) ->
+                          firstIndexedSequenceNumbers.put(
+                              id, field.name(), partition.nextSequenceNumber())));
+    }
     changedMapping = schema.mapping();
   }
 
@@ -450,6 +466,7 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public void dropPartition(PartitionId partition) {
     partitions.remove(partition);
+    firstIndexedSequenceNumbers.row(partition).clear();
     files.recordDrop(partition);
   }
 
@@ -514,7 +531,14 @@ public final class MemoryEngine implements ShardEngine {
 
   @Override
   public boolean hasUnindexedField(PartitionId partition, String id) {
-    return false;
+    DocumentState state = getPartition(partition).states().get(id);
+    return state != null
+        && !state.isTombstone()
+        && firstIndexedSequenceNumbers.row(partition).entrySet().stream()
+            .anyMatch(
+                field ->
+                    state.sequenceNumber() < field.getValue()
+                        && ScriptJson.parseObject(state.source()).containsKey(field.getKey()));
   }
 
   @Override
