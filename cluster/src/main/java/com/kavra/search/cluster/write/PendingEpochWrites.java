@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.write;
 
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -37,7 +39,7 @@ record PendingEpochWrites(WriteValidator validator) {
     Set<String> acceptedIds = new HashSet<>();
     Set<String> refusedIds = new HashSet<>();
     Set<String> updatedIds = new HashSet<>();
-    boolean changesMapping = changesDefinitions(index, next);
+    boolean changesMapping = mayRefuseMoreUpdates(index, next);
     ChangedSourceKeys changedKeys =
         ChangedSourceKeys.compute(index.schema().mapping(), next.schema().mapping());
     for (PendingWrite write : group.writes()) {
@@ -74,12 +76,16 @@ record PendingEpochWrites(WriteValidator validator) {
         && write.isUnfinishedUpdate()
         && !write.getValidated().isColumnUpdate()
         && map.findIndex(index.id()) != null
-        && changesDefinitions(index, map.getNewestDefinition(index.id()));
+        && mayRefuseMoreUpdates(index, map.getNewestDefinition(index.id()));
   }
 
-  /** Returns false for a change that only adds fields. */
-  private static boolean changesDefinitions(IndexMetadata index, IndexMetadata next) {
-    return !index.schema().mapping().agreesWith(next.schema().mapping());
+  /** Returns false for a change that only adds fields in which no stored document has a value. */
+  private static boolean mayRefuseMoreUpdates(IndexMetadata index, IndexMetadata next) {
+    Mapping published = index.schema().mapping();
+    Mapping pending = next.schema().mapping();
+    return !published.agreesWith(pending)
+        || LateFields.NONE.adoptVersion3Rules(published, /* nextSequenceNumber= */ 0, /* hasDocuments= */ false)
+            .withMapping(pending, /* nextSequenceNumber= */ 1).mayAffect(/* sequenceNumber= */ 0);
   }
 
   private static boolean changesAlias(ClusterMap map, SchemaChange change, WriteGroup group) {

@@ -214,6 +214,22 @@ final class SchemaStallScenarioTest {
     assertThat(client.executeBulk(script)).containsExactly(400);
   }
 
+  @Test
+  void updateOfADocumentThatAPendingFieldRefusesWaitsForIt() {
+    simulator.waitFor(controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': false}")));
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'size':'large','value':1001}"));
+    JsonNode mapping = parseJson("{'properties': {'size': {'type': 'long'}}}");
+    Hold stall = stallChange(() -> controller.getAdmin().putMapping(INDEX, mapping), Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+    WriteRequest script = createScriptRequest(INDEX, "a", "ctx._source.note = 'new'; ctx._source.value++");
+
+    assertThat(client.executeBulk(script)).containsExactly(503);
+
+    stall.release();
+    simulator.waitUntil(() -> cluster.getNewestMap().getSchemaChanges().isEmpty());
+    assertThat(client.executeBulk(script)).containsExactly(400);
+  }
+
   /** Searches use the published mapping, and would miss the field. */
   @Test
   void scriptStoresNoValueThatOnlyThePendingMappingCanSearch() {
