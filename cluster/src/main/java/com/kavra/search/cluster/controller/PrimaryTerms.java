@@ -28,10 +28,11 @@ final class PrimaryTerms {
   /**
    * Returns the lowest operation id for the change that opens the restored {@code index}. It
    * exceeds the stored term by an offset from the random cluster id, since the snapshot's cluster
-   * and each one that restores it count their operations separately.
+   * and each one that restores it count their operations separately. So does each lineage of the
+   * map, which may have lost a restore of a term above the ids that it has skipped.
    */
   static long computeMinRestoreId(ClusterMap map, IndexMetadata index) {
-    return index.predecessorCount() + 1 + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET);
+    return index.predecessorCount() + 1 + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET) + ClusterMap.getLineage(map.getVersion()) * MAX_CLUSTER_OFFSET;
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.recovery;
 
+import com.kavra.search.model.cluster.MapChange;
+import com.kavra.search.model.cluster.SchemaChange;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -43,9 +45,14 @@ import java.util.stream.Stream;
  *   <li>{@link ShardRepair} gives each survivor the partitions of that map, and resumes it.
  * </ol>
  *
- * A shard counts as lost until the last step, so another recovery repeats an interrupted one.
+ * A shard counts as lost until the last step, so another recovery repeats an interrupted one. A shard
+ * with a majority whose import is the newest copy is suspended in the second step, and the next plan
+ * then takes the remaining steps.
  */
 final class IndexRecovery {
+  /** More operations than a recovered map is assumed to lack after its last lost move. */
+  private static final long MAX_LOST_OPERATION_COUNT = 1_000_000_000;
+
   private final GroupRecovery groups;
   private final ShardClient shardClient;
   private final IndexId indexId;
@@ -54,6 +61,7 @@ final class IndexRecovery {
   private Set<ShardId> incompleteOwners = Set.of();
   private Map<ShardId, List<ShardCommand>> importCommands = Map.of();
   private boolean hasIncompleteImport;
+  private boolean hasSuspendedMoveTargets;
 
   IndexRecovery(
       GroupRecovery groups,
@@ -92,16 +100,20 @@ final class IndexRecovery {
     return groups
         .retryWhileUnavailable(this::skipNumbersOfFencedSources)
         .thenCompose(_ -> groups.retryWhileUnavailable(this::repairIndex))
-        .thenCompose(_ -> groups.awaitAll(survivors.keySet().stream().map(this::resumeShard)))
-        .thenCompose(_ -> groups.retryWhileUnavailable(this::suspendIncompleteOwners))
+        .thenCompose(_ -> hasSuspendedMoveTargets ? completedFuture(true) : resumeShards());
+  }
+
+  private CompletableFuture<Boolean> resumeShards() {
+    return groups.awaitAll(survivors.keySet().stream().map(this::resumeShard))
+        .thenCompose(_ -> groups.retryWhileUnavailable(() -> markShardsSuspended(incompleteOwners)))
         .thenApply(_ -> hasIncompleteImport || !incompleteOwners.isEmpty());
   }
 
   /** The next plan lists these shards as lost, and so gives them the partitions of the map. */
-  private CompletableFuture<Void> suspendIncompleteOwners() {
+  private CompletableFuture<Void> markShardsSuspended(Set<ShardId> shardIds) {
     return groups.awaitAll(
         groups.mapSource().getMap().getShards(indexId).stream()
-            .filter(shard -> incompleteOwners.contains(shard.id()))
+            .filter(shard -> shardIds.contains(shard.id()))
             .map(shardClient::markIndexDeleted));
   }
 
@@ -136,7 +148,36 @@ final class IndexRecovery {
             groups.environment().executor());
   }
 
+  /**
+   * A restore can advance the operation ids by more than a new lineage skips, so a move that the map
+   * has lost would count as one that began after {@code survey}.
+   */
+  private CompletableFuture<Void> skipIdsOfLostMoves(IndexShardStates survey) {
+    long epoch = survey.computeHighestMoveEpoch();
+    // Recording and removing an empty change only advances the ids, on every release.
+    SchemaChange gap = new SchemaChange(epoch + MAX_LOST_OPERATION_COUNT, List.of(), List.of());
+    return groups
+        .mapSource()
+        .confirmLatestMap()
+        .thenCompose(
+            map ->
+                epoch < map.getNextOperationId()
+                    ? completedFuture(null)
+                    : groups
+                        .admin()
+                        .repairIndex(
+                            new IndexRepair(
+                                indexId,
+                                map.getRouting(indexId).getAllGenerations(),
+                                List.of(new MapChange.PutSchemaChange(gap), new MapChange.RemoveSchemaChange(gap.id())),
+                                survey.map().getIndex(indexId).schema())));
+  }
+
   private CompletableFuture<Void> applySurvey(IndexShardStates survey) {
+    if (ClusterMap.getLineage(survey.map().getVersion()) > 0
+        && survey.computeHighestMoveEpoch() >= survey.map().getNextOperationId()) {
+      return skipIdsOfLostMoves(survey).thenCompose(_ -> repairIndex());
+    }
     List<MoveInfo> moves = survey.listMovesToReclaim();
     List<IndexShardStates.Copy> secondOwners = survey.listSecondOwners();
 
@@ -147,6 +188,13 @@ final class IndexRecovery {
                   moves.stream().map(move -> reclaimMove(survey.map(), move)),
                   secondOwners.stream().map(copy -> disownPartition(survey.map(), copy))))
           .thenCompose(_ -> repairIndex());
+    }
+
+    // A resumed source would abort its move, and so drop the import.
+    Set<ShardId> moveTargets = MapRepair.findNewestImports(survey);
+    if (!moveTargets.isEmpty() && !survey.map().isBeingDeleted(indexId)) {
+      hasSuspendedMoveTargets = true;
+      return markShardsSuspended(moveTargets);
     }
 
     IndexRepair repair = MapRepair.planRepair(survey);

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.recovery;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.ImmutableSet;
 import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
@@ -86,6 +87,19 @@ record IndexShardStates(
                             .computeIfAbsent(partition.id(), _ -> new ArrayList<>())
                             .add(new Copy(shardId, lostShards.contains(shardId), partition))));
     return copies;
+  }
+
+  IndexShardStates withLostShard(ShardId shardId) {
+    return new IndexShardStates(
+        map, indexId, contents, Sets.union(lostShards, Set.of(shardId)), locateShard);
+  }
+
+  long computeHighestMoveEpoch() {
+    return contents.values().stream()
+        .flatMap(shard -> shard.partitions().stream())
+        .mapToLong(partition -> partition.state().epoch())
+        .max()
+        .orElse(0);
   }
 
   /** A move that began after the map was read is between shards that have a majority. */

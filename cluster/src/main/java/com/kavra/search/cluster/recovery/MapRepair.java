@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.recovery;
 
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.IndexRepair;
@@ -63,6 +64,30 @@ final class MapRepair {
                 shardId -> survey.mayReopen(shardId) && IndexShardStates.isShardKept(map, shardId))
             .collect(Collectors.toSet());
     return new MapRepair(survey, reopenableShards).planChanges();
+  }
+
+  /**
+   * Returns the shards with a majority whose unfinished import is the newest copy of its partition.
+   * Only a suspended shard can become the owner of such a copy.
+   */
+  static Set<ShardId> findNewestImports(IndexShardStates survey) {
+    return survey.groupCopiesByPartition().values().stream()
+        .flatMap(List::stream)
+        .filter(
+            copy ->
+                !copy.isSuspended()
+                    && copy.getPhase() == PartitionPhase.IMPORTING
+                    && !copy.getState().lacksImportedDocuments()
+                    && !survey.isInLaterMove(copy)
+                    && !becomesOwner(survey, copy)
+                    && becomesOwner(survey.withLostShard(copy.shardId()), copy))
+        .map(Copy::shardId)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static boolean becomesOwner(IndexShardStates survey, Copy copy) {
+    ClusterMap repaired = survey.map().applyChanges(planRepair(survey).changes());
+    return copy.shardId().equals(repaired.getRouting(survey.indexId()).findShard(copy.content().id()));
   }
 
   private IndexRepair planChanges() {

@@ -38,6 +38,7 @@ final class NewestCopyRecoveryTest {
   private static final int DOCUMENTS_PER_STEP = 3;
 
   private final Set<ShardId> stoppedShards = new HashSet<>();
+  private final List<Hold> activationHolds = new ArrayList<>();
   private SimulatedCluster cluster;
   private SimulatedNode survivor;
   private NodeClient client;
@@ -50,6 +51,17 @@ final class NewestCopyRecoveryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void newestCopyWins(int seed) {
+    assertNewestCopyWins(seed, /* losesEveryShard= */ true);
+  }
+
+  /** The other shards keep their majority, and one of them may have an unfinished import. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void newestCopyWinsIfOnlyTheStoppedShardsAreLost(int seed) {
+    assertNewestCopyWins(seed, /* losesEveryShard= */ false);
+  }
+
+  private void assertNewestCopyWins(int seed, boolean losesEveryShard) {
     startCluster(seed);
     Random random = new Random(new Random(seed).nextLong());
     List<ShardId> shards = cluster.getNewestMap().getShards().stream().map(ShardInfo::id).toList();
@@ -71,9 +83,17 @@ final class NewestCopyRecoveryTest {
     }
     long expectedCount = shards.stream().mapToLong(this::countCopiedDocuments).max().orElseThrow();
     assertThat(expectedCount).isPositive();
-    cluster.getNodes().subList(0, 2).forEach(SimulatedNode::crash);
+    List<SimulatedNode> otherNodes = cluster.getNodes().subList(0, 2);
+    otherNodes.forEach(SimulatedNode::crash);
     entries.stopHolding();
     runForSeconds(5);
+    if (!losesEveryShard) {
+      activationHolds.forEach(Hold::stopHolding);
+      stoppedShards.forEach(
+          shard -> RecoveryFixture.damageLogs(otherNodes, ShardService.toGroupId(shard)));
+      otherNodes.forEach(SimulatedNode::ensureRunning);
+      runForSeconds(15);
+    }
 
     client.runRecovery();
 
@@ -128,13 +148,13 @@ final class NewestCopyRecoveryTest {
   private void movePartition(ShardId target, boolean completes) {
     runForSeconds(3);
     if (!completes) {
-      cluster
+      activationHolds.add(cluster
           .getNetwork()
           .holdMessages(
               message ->
                   message.body() instanceof ShardMessages.CommandRequest request
                       && request.command() instanceof ShardCommand.Activate
-                      && cluster.getNodes().getFirst().isRunning());
+                      && cluster.getNodes().getFirst().isRunning()));
     }
     cluster.getSimulator().waitFor(client.getAdmin().startMove(INDEX, PARTITION, target));
     runForSeconds(5);

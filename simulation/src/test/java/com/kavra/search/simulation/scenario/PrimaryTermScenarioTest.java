@@ -1,5 +1,8 @@
 package com.kavra.search.simulation.scenario;
 
+import java.util.concurrent.CompletableFuture;
+import com.kavra.search.model.cluster.ShardInfo;
+import com.kavra.search.model.ShardId;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -209,6 +212,75 @@ final class PrimaryTermScenarioTest {
     shop.createIndex("second", /* shardCount= */ 1, /* replicaCount= */ 0, ALIAS);
 
     assertThat(writeDocument(ALIAS)).isNotEqualTo(writeDocument(SimulatedCluster.INDEX_NAME));
+  }
+
+  @Test
+  void restoreOfAHighTermThatARecoveryHasLostGetsAnotherTerm() {
+    loseRestoreOfAHighTerm(() -> {});
+
+    restoreHighTerm();
+
+    assertThat(terms).doesNotContain(writeDocument("restored"));
+  }
+
+  /** The restore advances the ids of moves by more than a recovery of the map skips. */
+  @Test
+  void recoveryAdoptsAMoveThatFollowedALostRestoreOfAHighTerm() {
+    List<ShardId> owners = new ArrayList<>();
+    loseRestoreOfAHighTerm(
+        () -> {
+          owners.add(getOwner());
+          movePartition();
+          owners.add(getOwner());
+        });
+
+    assertThat(getOwner()).isEqualTo(owners.getLast());
+    movePartition();
+    assertThat(getOwner()).isEqualTo(owners.getFirst());
+    assertThat(shop.client.countDocuments(SimulatedCluster.INDEX_NAME)).isEqualTo(20);
+  }
+
+  private void loseRestoreOfAHighTerm(Runnable laterChange) {
+    RecoveryFixture recovery = new RecoveryFixture(/* seed= */ 1);
+    recovery.loseChangeFromMap(
+        client -> {
+          shop = new ShopFixture(client);
+          shop.simulator.waitFor(shop.startSnapshot("first", SimulatedCluster.INDEX_NAME));
+          snapshot = shop.awaitSnapshots().getFirst();
+          restoreHighTerm();
+          terms.add(writeDocument("restored"));
+          laterChange.run();
+          return CompletableFuture.completedFuture(null);
+        });
+    recovery.getClient().runRecovery();
+    shop = new ShopFixture(recovery.getClient());
+  }
+
+  /** The term is that of a cluster whose metadata group was recovered five times. */
+  private void restoreHighTerm() {
+    shop.simulator.waitFor(
+        shop.startRestore(
+            snapshot, "restored", index -> index.withPredecessorCount(5_000_000_000L)));
+  }
+
+  private ShardId getOwner() {
+    return shop.cluster
+        .getNewestMap()
+        .getRouting(shop.cluster.getIndex().id())
+        .findShard(Scenario.PARTITION);
+  }
+
+  /** Moves {@link Scenario#PARTITION} to the other shard of its index. */
+  private void movePartition() {
+    ShardId target =
+        shop.cluster.getNewestMap().getShards(shop.cluster.getIndex().id()).stream()
+            .map(ShardInfo::id)
+            .filter(id -> !id.equals(getOwner()))
+            .findFirst()
+            .orElseThrow();
+    shop.simulator.waitFor(
+        shop.client.getAdmin().startMove(SimulatedCluster.INDEX_NAME, Scenario.PARTITION, target));
+    shop.simulator.waitUntil(() -> shop.cluster.getNewestMap().getMoves().isEmpty());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.model.cluster.IndexMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,10 +147,16 @@ final class ShopFixture {
 
   /** Like {@link #restoreSnapshot}, but returns the end of the restore. */
   CompletableFuture<Void> startRestore(SnapshotInfo snapshot, String indexName) {
+    return startRestore(snapshot, indexName, UnaryOperator.identity());
+  }
+
+  /** Restores the index as if {@code snapshot} stored the result of {@code changeDefinition}. */
+  CompletableFuture<Void> startRestore(
+      SnapshotInfo snapshot, String indexName, UnaryOperator<IndexMetadata> changeDefinition) {
     SnapshotAdmin admin = getSnapshotAdmin();
     RestoreOptions options =
         new RestoreOptions(
-            map -> List.copyOf(map.getIndices()),
+            map -> map.getIndices().stream().map(changeDefinition).toList(),
             _ -> indexName,
             /* includeAliases= */ true,
             UnaryOperator.identity(),
