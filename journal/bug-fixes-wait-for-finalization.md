@@ -24,18 +24,26 @@ Release 0.3.0 cannot repeat the export of a move, so a survivor without those fi
 
 **Cost.** A valid condition gets 409 once after its index gains an alias, as after the finalization.
 
-**Open.** Release 0.3.0 accepts only term 1, so version 3 can have no other. At version 4, an alias that 0.4.0 added can have term 1, and so has an index that is later created under that name. The only fix for that [was tried and undone](bug-forgotten-name-repeats-term.md).
+**Version 3: no fix is possible.** Any node may run 0.3.0, which answers with term 1 and accepts a condition exactly if it has term 1 and the document's `_seq_no`. An outdated condition from the alias's previous index and a valid one
+can therefore be the same request to the same state. Only renumbering the stored documents would separate them. That is a rewrite of the index at each alias change, and it refuses every valid condition too.
+
+Assigning terms at version 3 all the same was tried. The test then passes, and an upgraded node answered with term 5. After a rollback, the real 0.3.0 answered with term 1 for the same document.
+In a mixed cluster, a valid condition would thus get 409 whenever its read and its write reach different releases, and 0.3.0 would still accept an outdated one. The change was undone.
+
+**Open.** At version 4, an alias that 0.4.0 added can have term 1, and so has an index that is later created under that name. The only fix for that [was tried and undone](bug-forgotten-name-repeats-term.md).
 
 **Tests.** `UnfinalizedScenarioTest.swapInTwoRequestsChangesTheTerm` and `PrimaryTermScenarioTest.aliasThatIsReleasedAtFeatureVersion4GetsAnotherTerm`. `swapAtFeatureVersion3ChangesTheTerm` is expected to fail.
 
 ## A queued snapshot lacked its alias
 
-**Fix.** The controller keeps the aliases from the first map that has the job (`SnapshotAliases`).
+**Fix.** The node that starts the job first writes the aliases to `kavra-pending/ID/aliases`, where any later controller reads them. Releases 0.3.0 and 0.4.0 take that file for a pin of no blob, and delete it with the pins.
+For a job that an older node has started, the controller keeps the aliases from the first map that has the job (`SnapshotAliases`). That alone was the first fix, and another controller lacked them. A controller of an older release reads neither.
 
-**Open.** Another controller has only the map, which at version 4 is the same whether the swap preceded the job or followed it. It could be right only if every swap waited for the snapshots of its indices, or failed them.
-The first blocks alias changes for hours, and the second loses a backup to save an alias.
+**Rejected.** Letting a swap wait for the snapshots of its indices blocks alias changes for hours, and failing them loses a backup to save an alias.
 
-**Tests.** `UnfinalizedScenarioTest.queuedSnapshotHasItsAlias`. `snapshotOfAnotherControllerHasItsAlias` is expected to fail.
+**Cost.** One more write to the repository. The file of a refused request stays for a day. A second cluster that writes to the repository discards a snapshot that has been queued for a day.
+
+**Tests.** `UnfinalizedScenarioTest`: `queuedSnapshotHasItsAlias`, `snapshotOfAnotherControllerHasItsAlias` and `queuedSnapshotOfAnOlderNodeHasItsAlias`. `RepositoryContract.aliasesOfAQueuedSnapshotAreKeptUntilItsCommit`.
 
 ## Outdated statistics: no fix is possible
 

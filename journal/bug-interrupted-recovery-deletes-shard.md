@@ -6,8 +6,10 @@
 
 **Cause.** `Rebalancer` removed each `DRAINING` shard that had owned nothing in the map for 30 s. A node deletes the replica of a removed shard without a quarantine.
 
-**Fix.** No shard is removed from the recovery of the metadata group until the recovery's end.
+**Fix.** No shard is removed from the recovery of the metadata group until the recovery's end. A controller of 0.3.0 or 0.4.0 lacks that rule, so a recovery of the metadata group gets 409, before it changes anything, while a remaining node runs such a release.
 
-**Cost.** Emptied shards keep their disk space until an interrupted recovery is run again. A controller of 0.4.0 still removes them.
+**Rejected.** Keeping the shard by a change of the map. Those releases remove a draining shard unless it has a partition or a move, and they end an added move within a second.
 
-**Test.** `LastCopyScenarioTest.shardThatIsEmptyOnlyInARecoveredMapOutlivesAnInterruptedRecovery`.
+**Cost.** Emptied shards keep their disk space until an interrupted recovery is run again. During an upgrade, the remaining nodes must be upgraded first, which needs no majority and no finalization. None may be rolled back until the recovery has finished.
+
+**Test.** `LastCopyScenarioTest.shardThatIsEmptyOnlyInARecoveredMapOutlivesAnInterruptedRecovery` and `UnfinalizedScenarioTest.recoveryOfTheMetadataGroupWaitsForTheUpgradeOfTheRemainingNodes`.

@@ -8,6 +8,9 @@
 
 **Fix.** A log that is only unreadable answers 503, like one that has yet to open. A group with a leader still replaces it.
 
+Before the finalization, the voter asks with `recovery.get_position`, and took its 409 for a lost log, although an unreadable one gets that too. In the simulation all 20 acknowledged updates were lost.
+It now accepts only the 409 that this release sends for a log that never opens again. An older release's damaged log therefore counts only once that node is upgraded.
+
 **Cost.** If one of three logs stays unreadable and both other voters need its answer after a reboot, the shard waits until the log is readable, its disk is emptied, or an operator recovers.
 
-**Test.** `RollbackScenarioTest.unreadableLogDoesNotCountAsEmpty`.
+**Test.** `RollbackScenarioTest.unreadableLogDoesNotCountAsEmpty` and `UnfinalizedScenarioTest.unreadableLogDoesNotCountAsLost`.

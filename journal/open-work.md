@@ -4,8 +4,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- Fixes left to try: a [move's target that has a field before its source](bug-move-indexes-late-field.md); an [unfinished import on a shard with a majority](bug-recover-drops-partition-in-second-move.md) as a recovery's newest copy.
-- Leads that no tester has tried: a metadata recovery that loses a restore with a term above 10^9; an unreadable log before the finalization, which appears to answer as lost; a script that gets 400 for a field that a stalled change has not published.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health

@@ -32,7 +32,10 @@ final class PrimaryTerms {
    * map, which may have lost a restore of a term above the ids that it has skipped.
    */
   static long computeMinRestoreId(ClusterMap map, IndexMetadata index) {
-    return index.predecessorCount() + 1 + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET) + ClusterMap.getLineage(map.getVersion()) * MAX_CLUSTER_OFFSET;
+    return index.predecessorCount()
+        + 1
+        + Math.floorMod(map.getClusterId(), MAX_CLUSTER_OFFSET)
+        + ClusterMap.getLineage(map.getVersion()) * MAX_CLUSTER_OFFSET;
   }
 
   /**

@@ -149,6 +149,11 @@ public final class MembershipService {
     return reconciler.getIrreparableReplicas();
   }
 
+  /** See {@link ReplicaReconciler#mayOpenReplica}. */
+  public boolean mayOpenReplica(GroupId groupId) {
+    return reconciler.mayOpenReplica(groupId);
+  }
+
   /** Returns the arguments of each {@link #closeUntilRemoval} that is still in effect. */
   public Map<GroupId, NodeId> getSurvivorsOfClosedGroups() {
     return reconciler.getSurvivorsOfClosedGroups();

@@ -1,20 +1,21 @@
 package com.kavra.search.cluster.move;
 
+import com.google.common.collect.Streams;
 import com.kavra.search.cluster.shard.protocol.CommandResult.TargetState;
-import java.util.stream.Stream;
-import java.util.Map;
-import com.kavra.search.model.mapping.DynamicMode;
-import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
-import com.google.common.collect.Streams;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.DynamicMode;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.Mapping;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * Finds the changed documents in which the target of a move may have indexed a field that the source
- * has not, so that the cutover would add matches without a write. The target analyses them under its
- * current mapping, which is known only from its answer. An export keeps them as they are indexed.
+ * Finds the changed documents in which the target of a move may have indexed a field that the
+ * source has not, so that the cutover would add matches without a write. The target analyses them
+ * under its current mapping, which is known only from its answer. An export keeps them as they are
+ * indexed.
  *
  * <p>A new leader checks every changed id again. Confined to the source's writer thread.
  */
@@ -37,8 +38,8 @@ final class LateFieldCheck {
   }
 
   /**
-   * Returns whether {@code target} may have dynamic fields, which its oldest epoch does not show, for
-   * values that the source's mapping ignores.
+   * Returns whether {@code target} may have dynamic fields, which its oldest epoch does not show,
+   * for values that the source's mapping ignores.
    */
   boolean needsNewestEpoch(TargetState target) {
     IndexSchema schema = source.getMetadata().getSchema();
@@ -54,7 +55,8 @@ final class LateFieldCheck {
    * unindexed field. The source's schema must be at least as new as the target's.
    */
   boolean checkNextChanges(TargetState target) {
-    for (Map.Entry<Long, String> change : streamUncheckedChanges(target).limit(MAX_STEP_ID_COUNT).toList()) {
+    for (Map.Entry<Long, String> change :
+        streamUncheckedChanges(target).limit(MAX_STEP_ID_COUNT).toList()) {
       if (source.getEngine().hasUnindexedField(outgoing.getId().partition(), change.getValue())) {
         return false;
       }

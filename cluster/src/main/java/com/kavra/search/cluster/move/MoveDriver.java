@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ExportId;
@@ -222,7 +221,10 @@ final class MoveDriver {
           sendChanges(state);
         } else if (lateFields.needsNewestEpoch(state)) {
           continueAfter(
-              context.shardClient().execute(target, new ShardCommand.DescribeShard(), CommandResult.ShardContent.class),
+              context
+                  .shardClient()
+                  .execute(
+                      target, new ShardCommand.DescribeShard(), CommandResult.ShardContent.class),
               content -> checkStoredChanges(state, content.schema().epoch()));
         } else {
           checkStoredChanges(state, state.oldestSchemaEpoch());
@@ -353,7 +355,8 @@ final class MoveDriver {
     if (!lateFields.checkNextChanges(state)) {
       abortMove("a field was mapped after the write of a document that the target has analysed");
     } else if (lateFields.hasUncheckedChanges(state)) {
-      continueAfter(CompletableFuture.completedFuture(state), _ -> checkStoredChanges(state, targetEpoch));
+      continueAfter(
+          CompletableFuture.completedFuture(state), _ -> checkStoredChanges(state, targetEpoch));
     } else {
       sendChanges(state);
     }
@@ -404,7 +407,9 @@ final class MoveDriver {
     // Parts need no disk reserve on the target, for which a fenced partition must not wait.
     // The activation carries no document, because LateFieldCheck must precede it.
     if (changes.encodedStates().length > MAX_PART_BYTES
-        || (isFenceQuorumApplied && changes.encodedStates().length > 0 && (isCaughtUp || catchUpFailure != null))) {
+        || (isFenceQuorumApplied
+            && changes.encodedStates().length > 0
+            && (isCaughtUp || catchUpFailure != null))) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied) {
       activateTarget(

@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.recovery;
 
-import com.kavra.search.model.cluster.MapChange;
-import com.kavra.search.model.cluster.SchemaChange;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -22,7 +20,9 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +45,9 @@ import java.util.stream.Stream;
  *   <li>{@link ShardRepair} gives each survivor the partitions of that map, and resumes it.
  * </ol>
  *
- * A shard counts as lost until the last step, so another recovery repeats an interrupted one. A shard
- * with a majority whose import is the newest copy is suspended in the second step, and the next plan
- * then takes the remaining steps.
+ * A shard counts as lost until the last step, so another recovery repeats an interrupted one. A
+ * shard with a majority whose import is the newest copy is suspended in the second step, and the
+ * next plan then takes the remaining steps.
  */
 final class IndexRecovery {
   /** More operations than a recovered map is assumed to lack after its last lost move. */
@@ -104,7 +104,8 @@ final class IndexRecovery {
   }
 
   private CompletableFuture<Boolean> resumeShards() {
-    return groups.awaitAll(survivors.keySet().stream().map(this::resumeShard))
+    return groups
+        .awaitAll(survivors.keySet().stream().map(this::resumeShard))
         .thenCompose(_ -> groups.retryWhileUnavailable(() -> markShardsSuspended(incompleteOwners)))
         .thenApply(_ -> hasIncompleteImport || !incompleteOwners.isEmpty());
   }
@@ -149,8 +150,8 @@ final class IndexRecovery {
   }
 
   /**
-   * A restore can advance the operation ids by more than a new lineage skips, so a move that the map
-   * has lost would count as one that began after {@code survey}.
+   * A restore can advance the operation ids by more than a new lineage skips, so a move that the
+   * map has lost would count as one that began after {@code survey}.
    */
   private CompletableFuture<Void> skipIdsOfLostMoves(IndexShardStates survey) {
     long epoch = survey.computeHighestMoveEpoch();
@@ -169,7 +170,9 @@ final class IndexRecovery {
                             new IndexRepair(
                                 indexId,
                                 map.getRouting(indexId).getAllGenerations(),
-                                List.of(new MapChange.PutSchemaChange(gap), new MapChange.RemoveSchemaChange(gap.id())),
+                                List.of(
+                                    new MapChange.PutSchemaChange(gap),
+                                    new MapChange.RemoveSchemaChange(gap.id())),
                                 survey.map().getIndex(indexId).schema())));
   }
 

@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.recovery;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.recovery;
 
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.IndexRepair;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -87,7 +87,8 @@ final class MapRepair {
 
   private static boolean becomesOwner(IndexShardStates survey, Copy copy) {
     ClusterMap repaired = survey.map().applyChanges(planRepair(survey).changes());
-    return copy.shardId().equals(repaired.getRouting(survey.indexId()).findShard(copy.content().id()));
+    return copy.shardId()
+        .equals(repaired.getRouting(survey.indexId()).findShard(copy.content().id()));
   }
 
   private IndexRepair planChanges() {

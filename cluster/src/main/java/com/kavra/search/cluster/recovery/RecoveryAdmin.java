@@ -144,6 +144,7 @@ public final class RecoveryAdmin {
   private CompletableFuture<Void> runPlan(
       RecoveryPlan plan, Map<NodeId, Survey> surveys, RecoveryPlan confirmedPlan) {
     return checkLiveReindexes(plan)
+        .thenCompose(_ -> checkMetadataRecovery(plan))
         .thenCompose(
             _ -> new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys).start())
         .thenCompose(
@@ -168,6 +169,17 @@ public final class RecoveryAdmin {
                         FeatureVersion.V5,
                         "task [%s] is a live reindex".formatted(job.getTaskId())))
         .orElseGet(() -> completedFuture(null));
+  }
+
+  /**
+   * A controller of release 0.4.0 removes a shard that is empty only in a recovered map, unless the
+   * recovery asks that shard in time.
+   */
+  private CompletableFuture<Void> checkMetadataRecovery(RecoveryPlan plan) {
+    return plan.findMetadataGroup().isEmpty()
+        ? completedFuture(null)
+        : new GroupRecovery(environment, mapSource, admin, plan)
+            .requireRelease(FeatureVersion.V5, "the metadata group is lost");
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

@@ -141,7 +141,16 @@ public final class RecoveryMessages {
 
   private RecoveryMessages() {}
 
-  /** Returns the end of the log of {@code voter}, or {@link LogEnd#LOST} if it cannot open. */
+  /**
+   * Only the text tells this from the 409 for a log that may be intact, because older releases
+   * cannot decode another error type. They never send this text.
+   */
+  static KavraException createLostLogException(GroupId groupId) {
+    return ErrorType.VERSION_CONFLICT.createException(
+        "the log of %s is lost; request the plan again", groupId);
+  }
+
+  /** Returns the end of the log of {@code voter}, or {@link LogEnd#LOST} if it will never open. */
   public static CompletableFuture<LogEnd> fetchLastPosition(
       Transport transport, NodeId voter, GroupId groupId, Duration timeout) {
     return transport
@@ -149,7 +158,9 @@ public final class RecoveryMessages {
         .thenApply(position -> new LogEnd(position.lastEntry(), /* isProven= */ false))
         .exceptionallyCompose(
             failure ->
-                KavraException.from(failure).getType() == ErrorType.VERSION_CONFLICT
+                createLostLogException(groupId)
+                        .getMessage()
+                        .equals(KavraException.from(failure).getMessage())
                     ? CompletableFuture.completedFuture(LogEnd.LOST)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -355,8 +355,10 @@ public record RecoveryParticipant(
   private ReplicatedGroup<?> getGroup(GroupId groupId) {
     ReplicatedGroup<?> group = findGroup.apply(groupId);
     if (group == null && isBeyondRepair(groupId)) {
-      throw ErrorType.VERSION_CONFLICT.createException(
-          "the replica of %s is damaged; request the plan again", groupId);
+      throw membership.mayOpenReplica(groupId)
+          ? ErrorType.VERSION_CONFLICT.createException(
+              "the replica of %s is damaged; request the plan again", groupId)
+          : RecoveryMessages.createLostLogException(groupId);
     }
     if (group == null) {
       throw ErrorType.UNAVAILABLE.createException(

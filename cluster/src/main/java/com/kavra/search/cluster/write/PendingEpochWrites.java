@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.write;
 
-import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.model.ErrorType;
@@ -8,6 +7,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SchemaChange;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -84,8 +84,10 @@ record PendingEpochWrites(WriteValidator validator) {
     Mapping published = index.schema().mapping();
     Mapping pending = next.schema().mapping();
     return !published.agreesWith(pending)
-        || LateFields.NONE.adoptVersion3Rules(published, /* nextSequenceNumber= */ 0, /* hasDocuments= */ false)
-            .withMapping(pending, /* nextSequenceNumber= */ 1).mayAffect(/* sequenceNumber= */ 0);
+        || LateFields.NONE
+            .adoptVersion3Rules(published, /* nextSequenceNumber= */ 0, /* hasDocuments= */ false)
+            .withMapping(pending, /* nextSequenceNumber= */ 1)
+            .mayAffect(/* sequenceNumber= */ 0);
   }
 
   private static boolean changesAlias(ClusterMap map, SchemaChange change, WriteGroup group) {

@@ -1,11 +1,11 @@
 package com.kavra.search.simulation.engine;
 
-import com.google.common.collect.TreeBasedTable;
-import com.google.common.collect.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import com.google.common.primitives.Bytes;
 import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DataSize;
@@ -76,7 +76,8 @@ public final class MemoryEngine implements ShardEngine {
   private final Map<PartitionId, MemoryPartition> partitions = new TreeMap<>();
 
   /** For each top-level field that was added since this engine opened. */
-  private final Table<PartitionId, String, Long> firstIndexedSequenceNumbers = TreeBasedTable.create();
+  private final Table<PartitionId, String, Long> firstIndexedSequenceNumbers =
+      TreeBasedTable.create();
 
   private byte[] sourcePadding = {};
   private long metadataShareBytes = Long.MAX_VALUE;

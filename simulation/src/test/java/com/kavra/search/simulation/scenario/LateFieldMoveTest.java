@@ -1,17 +1,17 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
-import com.kavra.search.model.ShardId;
-import com.kavra.search.cluster.shard.protocol.ShardCommand;
-import com.kavra.search.cluster.shard.protocol.ShardMessages;
-import com.kavra.search.cluster.shard.ownership.PartitionPhase;
-import com.kavra.search.simulation.cluster.SimulationSettings;
-import com.kavra.search.simulation.cluster.SimulatedCluster;
-import com.kavra.search.model.FeatureVersion;
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.shard.ownership.PartitionPhase;
+import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,8 +34,13 @@ final class LateFieldMoveTest {
   /** A write during the first {@code ApplyChanges} is sent only after the fence. */
   @ParameterizedTest
   @CsvSource({
-    "V3, Import, false", "V4, Import, false", "V5, Import, false", "V5, Import, true",
-    "V3, ApplyChanges, false", "V4, ApplyChanges, false", "V5, ApplyChanges, false",
+    "V3, Import, false",
+    "V4, Import, false",
+    "V5, Import, false",
+    "V5, Import, true",
+    "V3, ApplyChanges, false",
+    "V4, ApplyChanges, false",
+    "V5, ApplyChanges, false",
     "V5, ApplyChanges, true"
   })
   void documentDoesNotGainTheField(
@@ -85,7 +90,10 @@ final class LateFieldMoveTest {
   @Test
   void fenceEndsWhileTheSourceLacksTheField() {
     writeDuringMove(
-        FeatureVersion.LATEST, "ApplyChanges", "{'dynamic': false}", "{'color':'red','value':1001}");
+        FeatureVersion.LATEST,
+        "ApplyChanges",
+        "{'dynamic': false}",
+        "{'color':'red','value':1001}");
     client.getAdmin().putMapping(INDEX, parseJson(COLOR_MAPPING));
 
     continueMoveBeforeSourceHasField(Duration.ofSeconds(2));

@@ -148,13 +148,14 @@ final class NewestCopyRecoveryTest {
   private void movePartition(ShardId target, boolean completes) {
     runForSeconds(3);
     if (!completes) {
-      activationHolds.add(cluster
-          .getNetwork()
-          .holdMessages(
-              message ->
-                  message.body() instanceof ShardMessages.CommandRequest request
-                      && request.command() instanceof ShardCommand.Activate
-                      && cluster.getNodes().getFirst().isRunning()));
+      activationHolds.add(
+          cluster
+              .getNetwork()
+              .holdMessages(
+                  message ->
+                      message.body() instanceof ShardMessages.CommandRequest request
+                          && request.command() instanceof ShardCommand.Activate
+                          && cluster.getNodes().getFirst().isRunning()));
     }
     cluster.getSimulator().waitFor(client.getAdmin().startMove(INDEX, PARTITION, target));
     runForSeconds(5);

@@ -1,15 +1,14 @@
 package com.kavra.search.simulation.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.ShardId;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.AliasOptions;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.job.JobState;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -20,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

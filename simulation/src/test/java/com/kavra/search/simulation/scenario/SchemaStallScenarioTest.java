@@ -219,9 +219,11 @@ final class SchemaStallScenarioTest {
     simulator.waitFor(controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': false}")));
     client.executeBulk(createIndexRequest(INDEX, "a", "{'size':'large','value':1001}"));
     JsonNode mapping = parseJson("{'properties': {'size': {'type': 'long'}}}");
-    Hold stall = stallChange(() -> controller.getAdmin().putMapping(INDEX, mapping), Step.PUBLICATION);
+    Hold stall =
+        stallChange(() -> controller.getAdmin().putMapping(INDEX, mapping), Step.PUBLICATION);
     simulator.runFor(Duration.ofMillis(200));
-    WriteRequest script = createScriptRequest(INDEX, "a", "ctx._source.note = 'new'; ctx._source.value++");
+    WriteRequest script =
+        createScriptRequest(INDEX, "a", "ctx._source.note = 'new'; ctx._source.value++");
 
     assertThat(client.executeBulk(script)).containsExactly(503);
 

@@ -1,6 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.model.cluster.IndexMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import com.kavra.search.cluster.snapshot.RestoreOptions;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.job.Job;

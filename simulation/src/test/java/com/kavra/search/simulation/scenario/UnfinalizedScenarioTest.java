@@ -2,8 +2,10 @@ package com.kavra.search.simulation.scenario;
 
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.cluster.AliasAction;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.protocol.ComparisonResult;
 import com.kavra.search.cluster.snapshot.SnapshotInfo;
@@ -13,16 +15,22 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +95,62 @@ final class UnfinalizedScenarioTest {
     ShopFixture.writeAll(NodeClient.connectToController(shop.cluster), ALIAS, 2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void unreadableLogDoesNotCountAsLost(FeatureVersion version) throws IOException {
+    ShopFixture shop = startCluster(version, /* nodeCount= */ 3);
+    assertRolledBackDiskDoesNotVote(shop, /* isRebooted= */ true);
+    SimulatedNode intact = shop.cluster.getNodes().getFirst();
+    Map<Path, byte[]> votes = new HashMap<>();
+    for (ShardInfo shard :
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex(ALIAS).id())) {
+      Path vote = RecoveryFixture.getVoteFile(intact, ShardService.toGroupId(shard.id()));
+      votes.put(vote, Files.readAllBytes(vote));
+      SingleShardScenario.replaceWithDirectory(vote);
+    }
+
+    intact.ensureRunning();
+    shop.simulator.runFor(Duration.ofMinutes(1));
+    for (Map.Entry<Path, byte[]> vote : votes.entrySet()) {
+      if (Files.deleteIfExists(vote.getKey())) {
+        Files.write(vote.getKey(), vote.getValue());
+      }
+    }
+    shop.cluster.waitUntilSettled();
+
+    shop.client = NodeClient.connectToController(shop.cluster);
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+  }
+
+  /** A controller of release 0.4.0 removes a shard that is empty only in a recovered map. */
+  @Test
+  void recoveryOfTheMetadataGroupWaitsForTheUpgradeOfTheRemainingNodes() {
+    ShopFixture shop = startCluster(FeatureVersion.V4, /* nodeCount= */ 3);
+    shop.cluster.getNodes().forEach(SimulatedNode::crash);
+    RecoveryFixture.damageLogs(shop.cluster.getNodes(), MetadataReplica.GROUP_ID);
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    SimulatedNode olderNode = shop.cluster.getNodes().getLast();
+    shop.client = new NodeClient(shop.cluster, shop.cluster.getNodes().getFirst());
+    shop.cluster
+        .getNetwork()
+        .refuseRequests(
+            message ->
+                message.typeName().equals("upgrade.get_release")
+                    && message.toHost().equals(olderNode.getName()));
+
+    assertThat(shop.client.awaitStatus(shop.client.startRecovery())).isEqualTo(409);
+    assertThat(shop.cluster.getNewestMap().hasUnfinishedRecovery()).isFalse();
+
+    shop.cluster.getNetwork().refuseRequests(_ -> false);
+    shop.client.runRecovery();
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(1L);
+  }
+
   @Test
   void swapInTwoRequestsChangesTheTerm() {
     assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V4);
@@ -106,12 +170,19 @@ final class UnfinalizedScenarioTest {
     assertQueuedSnapshotHasItsAlias(version, /* restartsController= */ false);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void snapshotOfAnotherControllerHasItsAlias(FeatureVersion version) {
+    assertQueuedSnapshotHasItsAlias(version, /* restartsController= */ true);
+  }
+
+  /** A node of release 0.4.0 writes no aliases to the repository. */
   @Test
-  @ExpectedToFail(
-      value = "a snapshot job of feature version 4 does not store the aliases",
-      withExceptions = AssertionError.class)
-  void snapshotOfAnotherControllerHasItsAlias() {
-    assertQueuedSnapshotHasItsAlias(FeatureVersion.V4, /* restartsController= */ true);
+  void queuedSnapshotOfAnOlderNodeHasItsAlias() {
+    assertQueuedSnapshotHasItsAlias(
+        FeatureVersion.V4,
+        /* restartsController= */ false,
+        file -> assertThatCode(() -> Files.delete(file)).doesNotThrowAnyException());
   }
 
   @ParameterizedTest
@@ -202,13 +273,23 @@ final class UnfinalizedScenarioTest {
 
   private static void assertQueuedSnapshotHasItsAlias(
       FeatureVersion version, boolean restartsController) {
+    assertQueuedSnapshotHasItsAlias(version, restartsController, _ -> {});
+  }
+
+  private static void assertQueuedSnapshotHasItsAlias(
+      FeatureVersion version, boolean restartsController, Consumer<Path> aliasFileAction) {
     ShopFixture shop = startCluster(version, /* nodeCount= */ 6);
     var captures =
         shop.cluster
             .getNetwork()
             .holdMessages(message -> message.typeName().equals("snapshot.capture"));
     shop.simulator.waitFor(shop.startSnapshot("earlier", ALIAS));
-    shop.simulator.waitFor(shop.startSnapshot("queued", ALIAS));
+    String jobId = shop.simulator.waitFor(shop.startSnapshot("queued", ALIAS)).id();
+    Path pendingDirectory =
+        shop.cluster
+            .getSharedDirectory()
+            .resolve(SnapshotScenario.REPOSITORY.getLocation(), "kavra-pending");
+    aliasFileAction.accept(pendingDirectory.resolve(jobId, "aliases"));
 
     shop.updateAliases(
         new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS),
@@ -224,6 +305,7 @@ final class UnfinalizedScenarioTest {
     shop.deleteIndex("first,second");
     shop.restoreSnapshot(snapshot, "first");
     assertThat(shop.client.getIndex("first").aliases()).containsExactly(ALIAS);
+    assertThat(pendingDirectory).isEmptyDirectory();
   }
 
   private static ShopFixture startCluster(FeatureVersion version, int nodeCount) {
