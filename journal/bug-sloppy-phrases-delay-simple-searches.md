@@ -18,9 +18,9 @@ Now only measured CPU time makes a task an outlier. On a busy host, 13 of 12,600
 
 **Test.** `OverloadLimitsTest.preemptedLightSearchIsNotRefusedAsAnOutlier`.
 
-## The delay: open
+## The delay: fixed
 
-The texts were in the write buffer. `PhraseReader.open` decodes all positions of a buffered term without yielding, which took about 15 ms. So each new phrase holds a worker until the `OverrunMonitor` replaces its thread.
+The texts were in the write buffer. `PhraseReader.open` decoded all positions of a buffered term without yielding, which took about 15 ms. So each new phrase held a worker until the `OverrunMonitor` replaced its thread.
 Runs of 7 s alternated between two indices on one node of 2 cores, on a busy host:
 
 | The texts are in | Simple p99, ms | Steps that lost their worker, in each run |
@@ -30,6 +30,9 @@ Runs of 7 s alternated between two indices on one node of 2 cores, on a busy hos
 
 With more load on the host, the buffer gave 139, 152 and 33 ms, and a segment 184, 19 and 12 ms. The 184 ms, in the process's first such flood, is unexplained.
 
-No fix was tried. The reader would have to load its terms in resumable steps, as `BufferedTermLoader` does.
+Now `FieldTerms.openDecoder` decodes about 32,768 positions in a step, and reserves their memory as it goes. `PhraseOpener` uses it, and so does `BufferedTermLoader`, which had the same fault for a single term.
+The expansions of a prefix or pattern are still decoded in one step each, with polls.
 
-**Test.** `LongTextPhraseTest.phraseYieldsWhileItReadsFrequentTermsOfTheWriteBuffer`, which is expected to fail.
+**Cost.** Each distinct term of a phrase adds a step, which is one check of the time slice.
+
+**Tests.** `LongTextPhraseTest.phraseYieldsWhileItReadsFrequentTermsOfTheWriteBuffer` and `termQueryYieldsWhileItReadsAFrequentTermOfTheWriteBuffer`.

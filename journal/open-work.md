@@ -28,7 +28,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, clients that resend scripts after a killed coordinator, searches during a stalled finalization, shedding since its last changes, and the limits on tasks and uploads that end nodes.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
-- Weaker tests: `NodeBenchmarkIT` allows any number of shed searches. `LongTextPhraseTest.phraseYieldsBetweenLongTexts` probably never flushes. Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
@@ -62,7 +62,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Overload and health
 
-- **P4 is missed** [at ten times the peak, beside very costly sloppy phrases and while indexing catches up](admission.md#three-runs-of-one-build). Those runs shared their host with builds and tests, and need a repeat on an idle one. Phrases [decode their buffered terms without yielding](bug-sloppy-phrases-delay-simple-searches.md).
+- **P4 is missed** [at ten times the peak, beside very costly sloppy phrases and while indexing catches up](admission.md#three-runs-of-one-build). Those runs shared their host with builds and tests, and need a repeat on an idle one.
 - A search of several shards is still [refused during or after its counting round](admission.md#larger-nodes-and-several-shards).
 - The growth needs another run after [the fix of its counting rounds](bug-cutover-stalls-counting-round.md).
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.

@@ -58,8 +58,21 @@ final class NodeBenchmarkIT {
     assertThat(output.toString()).containsPattern("SOURCE: \\d+ checks, [1-9]\\d* failed");
   }
 
-  /** Returns the exit code. */
+  /** Shedding needs a queue of 32 searches, and this run sends about 23 in all. */
+  @Test
+  void shedsNoSearchOfARunThatCannotFillItsQueue() {
+    assertThat(runBenchmark(1, /* rate= */ 4, /* updateRate= */ 0, /* seconds= */ 4))
+        .as("%s", output)
+        .isZero();
+    assertThat(output.toString()).contains("at 4 ").doesNotContain("OVERLOADED");
+  }
+
   private int runBenchmark(int seed) {
+    return runBenchmark(seed, /* rate= */ 200, /* updateRate= */ 400, /* seconds= */ 1);
+  }
+
+  /** Returns the exit code. */
+  private int runBenchmark(int seed, int rate, int updateRate, int seconds) {
     return new CommandLine(new BenchCommand())
         .setOut(new PrintWriter(output))
         .execute(
@@ -70,9 +83,9 @@ final class NodeBenchmarkIT {
             "--seed=" + seed,
             "--listings=20000",
             "--heap=512m",
-            "--rate=200",
-            "--update-rate=400",
+            "--rate=" + rate,
+            "--update-rate=" + updateRate,
             "--warm-up-seconds=4",
-            "--seconds=1");
+            "--seconds=" + seconds);
   }
 }

@@ -5,7 +5,6 @@ import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.PostingsBuffer;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.scheduler.CurrentTask;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -88,16 +87,17 @@ final class BufferTermIterator implements AddressableTerms.AddressIterator {
 
   @Override
   public TermPostings openPostings() {
-    PostingsBuffer buffer = PostingsBuffer.createPaged(field.hasPositions());
     if (field.findPartEnd(termId, new PostingsLists.Cursor(), 0) >= documentCount) {
+      PostingsBuffer buffer = PostingsBuffer.createPaged(field.hasPositions());
       readPostings(buffer);
-    } else {
-      TermFollower follower = new TermFollower(field, termId);
-      while (follower.readNextPart(documentCount, buffer) < documentCount) {
-        CurrentTask.pollPreemption();
-      }
+      return buffer.createView(documentCount, field);
     }
-    return buffer.createView(documentCount, field);
+    TermDecoder decoder = new TermDecoder(field, termId, documentCount);
+    TermPostings postings;
+    do {
+      postings = decoder.decodeNextPart();
+    } while (postings == null);
+    return postings;
   }
 
   @Override

@@ -2,6 +2,8 @@ package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.GrowingTerms;
+import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.postings.TermPostings;
 import org.apache.lucene.util.BytesRef;
 
 /** The terms of a buffer field's first {@code documentCount} documents. */
@@ -19,6 +21,14 @@ record BufferTerms(BufferField field, int documentCount) implements GrowingTerms
   @Override
   public AddressIterator openIterator() {
     return new BufferTermIterator(field, documentCount);
+  }
+
+  @Override
+  public Decoder openDecoder(BytesRef term) {
+    int termId = field.getTerms().find(term.bytes, term.offset, term.length);
+    return termId == ByteStringTable.NOT_FOUND
+        ? TermPostings::getEmptyPostings
+        : new TermDecoder(field, termId, documentCount);
   }
 
   @Override

@@ -1,9 +1,17 @@
 package com.kavra.search.engine.postings;
 
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** The terms of one text or keyword field in one leaf. Thread-safe. */
 public interface FieldTerms {
+  /** Reads the postings of one term in parts of bounded length. Not thread-safe. */
+  @FunctionalInterface
+  interface Decoder {
+    /** Decodes one part, and returns the postings if that was the last. */
+    @Nullable TermPostings decodeNextPart();
+  }
+
   /** Returns whether the postings have frequencies and positions, as those of text fields do. */
   boolean hasPositions();
 
@@ -14,5 +22,10 @@ public interface FieldTerms {
   default TermPostings findPostings(BytesRef term) {
     TermIterator iterator = openIterator();
     return iterator.seekExact(term) ? iterator.openPostings() : TermPostings.getEmptyPostings();
+  }
+
+  /** Like {@link #findPostings}, for a caller that can end its time slice between two parts. */
+  default Decoder openDecoder(BytesRef term) {
+    return () -> findPostings(term);
   }
 }

@@ -31,13 +31,12 @@ public final class GrowingPostings {
     this.buffer = PostingsBuffer.createPaged(terms.hasPositions());
   }
 
-  /** Returns the postings in a snapshot that has {@code maxDocument} documents. */
-  public TermPostings getPostings(int maxDocument) {
-    TermPostings postings;
-    while ((postings = tryCreateView(maxDocument)) == null) {
+  /** Returns a decoder of the postings in a snapshot that has {@code maxDocument} documents. */
+  public FieldTerms.Decoder openDecoder(int maxDocument) {
+    return () -> {
       CurrentTask.pollPreemption();
-    }
-    return postings;
+      return tryCreateView(maxDocument);
+    };
   }
 
   /** Decodes one part, and returns null if that does not reach {@code maxDocument}. */

@@ -33,6 +33,7 @@ public final class PostingsBuffer {
 
   int[] laterPositions = NO_INTS;
   int repeatingCount;
+  private long reservedPositionBytes;
 
   /** Reused by {@link #buildTiers(OutputField)}. */
   private float[] scratchSaturations = {};
@@ -123,16 +124,22 @@ public final class PostingsBuffer {
     laterStarts[repeatingCount] = positionCount + 1;
   }
 
+  /** Charges the current task for the later positions that were added since the last call. */
+  public void reservePositionMemory() {
+    long positionBytes = getLaterPositionCapacity() * Integer.BYTES;
+    if (positionBytes >= MIN_RESERVED_BYTES && positionBytes > reservedPositionBytes) {
+      CurrentTask.reserveMemory(positionBytes - reservedPositionBytes);
+      reservedPositionBytes = positionBytes;
+    }
+  }
+
   /**
    * Returns the content, after which this buffer must not change.
    *
    * @param lengths the lengths of the field, from which the tiers are built when first needed
    */
   public TermPostings createView(int maxDocument, FieldLengths lengths) {
-    long positionBytes = getLaterPositionCapacity() * Integer.BYTES;
-    if (positionBytes >= MIN_RESERVED_BYTES) {
-      CurrentTask.reserveMemory(positionBytes);
-    }
+    reservePositionMemory();
     CurrentTask.pollPreemption();
     return new DecodedPostings(
         this,

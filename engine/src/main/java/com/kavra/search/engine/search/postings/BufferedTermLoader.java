@@ -15,14 +15,14 @@ import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a term of a buffer chunk. While the chunk grows, a frequent term is kept in the cache as
  * {@link GrowingPostings}, which each search extends. Once the chunk is frozen, the cache holds its
  * {@link CompactFrequencies}.
  */
-record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
-    implements StepwiseBuilder<Postings> {
+final class BufferedTermLoader implements StepwiseBuilder<Postings> {
   /** Shorter postings are cheaper to decode again than to keep. */
   private static final int MIN_GROWING_SIZE = 48;
 
@@ -41,39 +41,55 @@ record BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context)
     }
   }
 
+  private final PostingsKey.SingleTerm key;
+  private final LeafContext context;
+  private FieldTerms.@Nullable Decoder decoder;
+
+  /** The cached term that {@link #decoder} extends. */
+  private @Nullable GrowingTerm growing;
+
+  BufferedTermLoader(PostingsKey.SingleTerm key, LeafContext context) {
+    this.key = key;
+    this.context = context;
+  }
+
   @Override
-  public Postings advance(Scratch scratch) {
+  public @Nullable Postings advance(Scratch scratch) {
     Leaf leaf = context.getLeaf();
     FieldTerms terms = leaf.getTerms(key.field());
     if (terms == null) {
       return Postings.EMPTY;
     }
+    if (decoder == null) {
+      growing =
+          leaf.isGrowing() && terms instanceof GrowingTerms
+              ? context.findOptionalValue(new GrowingKey(key))
+              : null;
+      decoder =
+          growing != null
+              ? growing.postings.openDecoder(leaf.getMaxDocument())
+              : terms.openDecoder(new BytesRef(key.term()));
+    }
+    TermPostings postings = decoder.decodeNextPart();
+    if (postings == null) {
+      return null;
+    }
     FieldLengths lengths = requireNonNull(leaf.getFieldLengths(key.field()));
-    BytesRef term = new BytesRef(key.term());
-    return new IndexedPostings(
-        leaf.isGrowing() && terms instanceof GrowingTerms growingTerms
-            ? loadGrowing(growingTerms, term, lengths)
-            : new CompactFrequencies(terms.findPostings(term), lengths));
+    if (leaf.isGrowing() && terms instanceof GrowingTerms growingTerms) {
+      cacheGrowingTerm(growingTerms, lengths, postings.getDocumentCount());
+      return new IndexedPostings(postings);
+    }
+    return new IndexedPostings(new CompactFrequencies(postings, lengths));
   }
 
-  private TermPostings loadGrowing(GrowingTerms terms, BytesRef term, FieldLengths lengths) {
-    GrowingKey growingKey = new GrowingKey(key);
-    GrowingTerm growing = context.findOptionalValue(growingKey);
-    if (growing != null) {
-      TermPostings extended = growing.postings.getPostings(context.getLeaf().getMaxDocument());
-      if (extended.getDocumentCount() > 2 * growing.chargedSize) {
-        context.putOptionalValue(
-            growingKey, new GrowingTerm(growing.postings, extended.getDocumentCount()));
-      }
-      return extended;
+  private void cacheGrowingTerm(GrowingTerms terms, FieldLengths lengths, int size) {
+    if (growing == null ? size >= MIN_GROWING_SIZE : size > 2 * growing.chargedSize) {
+      // New postings are filled by the next search that needs them, if there is one.
+      GrowingPostings postings =
+          growing != null
+              ? growing.postings
+              : new GrowingPostings(terms, new BytesRef(key.term()), lengths);
+      context.putOptionalValue(new GrowingKey(key), new GrowingTerm(postings, size));
     }
-    TermPostings postings = terms.findPostings(term);
-    int size = postings.getDocumentCount();
-    if (size >= MIN_GROWING_SIZE) {
-      // Filled by the next search that needs it, if there is one.
-      context.putOptionalValue(
-          growingKey, new GrowingTerm(new GrowingPostings(terms, term, lengths), size));
-    }
-    return postings;
   }
 }

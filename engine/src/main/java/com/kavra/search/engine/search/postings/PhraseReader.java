@@ -14,12 +14,9 @@ import com.kavra.search.engine.search.terms.SegmentTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.lucene.util.BytesRef;
 
 /**
  * Reads the documents that contain a phrase: it intersects the documents of the slots, and compares
@@ -49,37 +46,18 @@ final class PhraseReader implements FrequencyReader {
     this.steps = new StepCursor(maxDocument);
   }
 
-  static FrequencyReader open(PostingsKey.Phrase phrase, FieldTerms terms, LeafContext context) {
+  /** Opens {@code phrase}, given the postings of all its {@code slots} but that of a prefix. */
+  static FrequencyReader open(
+      PostingsKey.Phrase phrase,
+      List<List<TermPostings>> slots,
+      FieldTerms terms,
+      LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
-    int lastIndex = phrase.slots().size() - 1;
-    // A buffer chunk decodes the postings at each lookup, and a phrase may repeat a term.
-    Map<String, TermPostings> postingsByTerm = new HashMap<>();
-    List<List<TermPostings>> slots = new ArrayList<>();
-    for (PhraseSlot slot : phrase.slots().subList(0, lastIndex + (phrase.isPrefix() ? 0 : 1))) {
-      List<TermPostings> alternatives = new ArrayList<>();
-      for (String term : slot.terms()) {
-        TermPostings postings =
-            postingsByTerm.computeIfAbsent(
-                term,
-                _ ->
-                    ResidentTerm.findCopy(
-                        new PostingsKey.SingleTerm(phrase.field(), term),
-                        terms.findPostings(new BytesRef(term)),
-                        context));
-        if (postings.getDocumentCount() > 0) {
-          alternatives.add(postings);
-        }
-      }
-      if (alternatives.isEmpty()) {
-        return EMPTY;
-      }
-      slots.add(alternatives);
-    }
     Matcher slotMatches = matchSlots(phrase, slots, context);
     if (!phrase.isPrefix()) {
       return new PhraseReader(phrase, slots, slotMatches, maxDocument);
     }
-    TermCursor cursor = phrase.getSlotPattern(lastIndex).openCursor(terms);
+    TermCursor cursor = phrase.getSlotPattern(slots.size()).openCursor(terms);
     Function<TermPostings, FrequencyReader> openExpansion =
         expansion -> {
           List<List<TermPostings>> expanded = new ArrayList<>(slots);

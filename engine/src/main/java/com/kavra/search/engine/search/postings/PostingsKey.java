@@ -181,7 +181,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
       PostingsKey key, FieldTerms terms, LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
     return switch (key) {
-      case Phrase phrase -> PhraseReader.open(phrase, terms, context);
+      case Phrase phrase -> new PhraseOpener(phrase, terms, context);
       case TermSum sum ->
           new SummingReader(
               sum.pattern().openCursor(terms),
