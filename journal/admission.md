@@ -308,7 +308,7 @@ and neither was the p99 above 100 ms. In the last run, 0.3% of the updates got 4
 
 [Twelve nodes with four shards](where-the-time-goes.md) sustained 5,000 a second. Offered 1.2, 1.4, 1.8 and 4.8 times that, they answered 1.2, 1.3, 1.6 and 1.3 of it, at a p99 of 68, 111, 122 and 137 ms.
 At the last rate, half of the counting rounds belonged to searches that were then refused: the first check sees only the coordinator's queue, and a coordinator remembers a shard's refusal for about 5 ms.
-Most were refused during that round. Each second, 4,900 such rounds came with 37,000 further sub-requests, but only 7,000 further completed tasks. No fix was tried; `ExactStatisticsTest` has an expected failure for each round.
+Most were refused during that round. Each second, 4,900 such rounds came with 37,000 further sub-requests, but only 7,000 further completed tasks. [Both are fixed](bug-searches-refused-after-counting.md#several-shards).
 
 ## Open
 

@@ -191,6 +191,7 @@ final class SubRequestSender {
               index.plan().newestGeneration(),
               ReadMessages.DEFAULT_TIMEOUT.toMillis(),
               /* toleratesQueueing= */ false,
+              /* isLaterRound= */ false,
               List.of(shard.getTarget()),
               releasedIds,
               query);

@@ -1,8 +1,8 @@
 package com.kavra.search.engine.buffer;
 
+import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.AddressableTerms;
 import com.kavra.search.engine.postings.GrowingTerms;
-import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.TermPostings;
 import org.apache.lucene.util.BytesRef;
 

@@ -24,7 +24,12 @@ final class LongTextPhraseTest {
   void phraseYieldsBetweenLongTexts(
       int slop, boolean isFlushed, int expectedCount, @TempDir Path directory) throws IOException {
     try (SearchFixture fixture =
-        new SearchFixture(directory, "{\"text\": {\"type\": \"text\"}}", "{}", /* chunkDocumentCount= */ isFlushed ? DOCUMENT_COUNT : 16_384, /* mergeFactor= */ 2)) {
+        new SearchFixture(
+            directory,
+            "{\"text\": {\"type\": \"text\"}}",
+            "{}",
+            /* chunkDocumentCount= */ isFlushed ? DOCUMENT_COUNT : 16_384,
+            /* mergeFactor= */ 2)) {
       fixture.addDocuments(
           IntStream.range(0, DOCUMENT_COUNT)
               .mapToObj(
@@ -67,8 +72,10 @@ final class LongTextPhraseTest {
       fixture.search(search.formatted("shoe"));
       fixture.search(search.formatted("shoe"));
 
-      assertThat(measureMaxSliceBytes(fixture, search.formatted("red"))).isLessThan(MAX_SLICE_BYTES);
-      assertThat(measureMaxSliceBytes(fixture, search.formatted("red"))).isLessThan(MAX_SLICE_BYTES);
+      assertThat(measureMaxSliceBytes(fixture, search.formatted("red")))
+          .isLessThan(MAX_SLICE_BYTES);
+      assertThat(measureMaxSliceBytes(fixture, search.formatted("red")))
+          .isLessThan(MAX_SLICE_BYTES);
     }
   }
 

@@ -127,6 +127,7 @@ final class SubRequestCostIT {
             0,
             5000,
             /* toleratesQueueing= */ false,
+            /* isLaterRound= */ false,
             target.shards(),
             releasedIds,
             QUERY);

@@ -10,6 +10,7 @@ import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -136,6 +137,7 @@ final class FanOut<Q, R> {
     }
     if (pendingSets.isEmpty()) {
       scope.failIfExpired();
+      scope.recordCompletedRound();
       if (pendingEpochReads != null) {
         var _ =
             pendingEpochReads
@@ -177,7 +179,8 @@ final class FanOut<Q, R> {
           pendingSetsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(pendingSet);
         }
       } else if (peer != null && pendingSet.getOutstandingRequests().isEmpty()) {
-        throw createOverloadedException();
+        scope.recordRefusal(plan);
+        throw createOverloadedException(plan);
       } else if (isRequired) {
         startBackoff();
       }
@@ -279,6 +282,8 @@ final class FanOut<Q, R> {
             Math.max(
                 0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos(request.getStartNanos()))),
             outgoing.toleratesQueueing(),
+            /* isLaterRound= */ scope.hasCompletedRound()
+                && dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5),
             outgoing.targets(),
             request.getPeer().takePendingReleases(),
             operation.bodyFactory().createBody(outgoing.coversPlan()));
@@ -343,7 +348,10 @@ final class FanOut<Q, R> {
       return List.of();
     } else if (overloaded) {
       if (!requestSets.stream().allMatch(this::survivesRejection)) {
-        throw createOverloadedException();
+        if (response.queueDelayNanos() > 0) {
+          scope.recordRefusal(plan);
+        }
+        throw createOverloadedException(plan);
       }
       requestSets.forEach(pendingSet -> pendingSet.recordFailure(request.getPeer()));
       return List.of();
@@ -531,7 +539,7 @@ final class FanOut<Q, R> {
     }
   }
 
-  private KavraException createOverloadedException() {
+  static KavraException createOverloadedException(ReadPlan plan) {
     return new KavraException(
         ErrorType.BUSY, "the nodes that hold index [" + plan.index().name() + "] are overloaded");
   }

@@ -51,6 +51,7 @@ final class PeerState {
   private volatile long reportExpiryNanos;
   private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
+  private volatile long sheddingExpiryNanos;
   private volatile long lagExpiryNanos;
   private volatile int responseCountAtLag = -1;
   private volatile int servingPercent = UNKNOWN_PERCENT;
@@ -69,6 +70,7 @@ final class PeerState {
     reportExpiryNanos = nowNanos;
     nextPercentRequestNanos = nowNanos;
     overloadExpiryNanos = nowNanos;
+    sheddingExpiryNanos = nowNanos;
     lagExpiryNanos = nowNanos;
   }
 
@@ -131,6 +133,9 @@ final class PeerState {
     // An overloaded node has about this much work queued, so it stays busy while it is spared.
     overloadExpiryNanos = nowNanos + queueDelayNanos / 4;
     reportedOverloaded = overloaded;
+    if (overloaded) {
+      sheddingExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    }
   }
 
   /** Records by how much a request and its reply were longer in transit than those of all nodes. */
@@ -142,6 +147,11 @@ final class PeerState {
   boolean isOverloaded(long nowNanos) {
     // The flag is needed because the caller may have read the clock before the last report.
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
+  }
+
+  /** Returns whether the node has recently refused even the cheapest reads. */
+  boolean isShedding(long nowNanos) {
+    return nowNanos - sheddingExpiryNanos < 0;
   }
 
   /**

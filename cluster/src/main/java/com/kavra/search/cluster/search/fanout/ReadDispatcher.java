@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -40,6 +41,7 @@ public final class ReadDispatcher {
   private final AtomicLong lastPreparationNanos = new AtomicLong();
   private final AtomicInteger activeReadCount = new AtomicInteger();
   private final Map<IndexId, CachedPlan> plans = new ConcurrentHashMap<>();
+  private final Map<IndexId, SearchThrottle> throttles = new ConcurrentHashMap<>();
 
   /** A read, from the resolution of index names to its answer. It may be started several times. */
   @FunctionalInterface
@@ -71,6 +73,7 @@ public final class ReadDispatcher {
         map -> {
           selector.recordMap(map);
           plans.clear();
+          throttles.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
         });
   }
 
@@ -122,6 +125,19 @@ public final class ReadDispatcher {
 
   public FanOutMetrics getMetrics() {
     return metrics;
+  }
+
+  /** Returns the throttle that has admitted a search of {@code plan}, or throws a 429. */
+  SearchThrottle admitSearch(ReadPlan plan) {
+    long nowNanos = getNowNanos();
+    SearchThrottle throttle =
+        throttles.computeIfAbsent(plan.index().id(), _ -> new SearchThrottle(nowNanos));
+    boolean isShardShedding =
+        Iterables.any(plan.routes(), route -> selector.areAllShedding(route.replicas(), nowNanos));
+    if (!throttle.tryAdmitSearch(isShardShedding, nowNanos)) {
+      throw FanOut.createOverloadedException(plan);
+    }
+    return throttle;
   }
 
   /** Asks for a newer map, and runs {@code task} after {@code delay} whether or not one came. */

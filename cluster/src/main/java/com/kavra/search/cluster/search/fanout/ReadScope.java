@@ -10,6 +10,7 @@ import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -20,7 +21,9 @@ import com.kavra.search.transport.Transport;
 import com.kavra.search.transport.TransportException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -68,6 +71,8 @@ public final class ReadScope implements Executor {
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private final SilencedPeers silencedPeers = new SilencedPeers();
+  private final Map<IndexId, SearchThrottle> passedThrottles = new HashMap<>();
+  private boolean hasCompletedRound;
   private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
@@ -114,6 +119,37 @@ public final class ReadScope implements Executor {
   void checkOwnership() {
     checkState(
         Thread.currentThread().equals(ownerThread), "the read's state was used outside its scope");
+  }
+
+  /**
+   * Throws a 429 if the {@link SearchThrottle} of the plan's index refuses this search. Must be
+   * called from a task, before the search is compiled. A search that has passed once is not checked
+   * again, and neither is one of a single shard, whose refusal wastes no other shard's work.
+   */
+  public void checkAdmission(ReadPlan plan) {
+    checkOwnership();
+    if (plan.routes().size() > 1) {
+      passedThrottles.computeIfAbsent(plan.index().id(), _ -> dispatcher.admitSearch(plan));
+    }
+  }
+
+  /**
+   * Records that a node which refuses even the cheapest reads has failed a read of {@code plan}.
+   */
+  void recordRefusal(ReadPlan plan) {
+    SearchThrottle throttle = passedThrottles.remove(plan.index().id());
+    if (throttle != null) {
+      throttle.recordRefusal();
+    }
+  }
+
+  void recordCompletedRound() {
+    hasCompletedRound = true;
+  }
+
+  /** Returns whether a refusal would now waste a {@link FanOut} that has completed. */
+  boolean hasCompletedRound() {
+    return hasCompletedRound;
   }
 
   /**

@@ -135,6 +135,20 @@ final class ReplicaSelector {
     return bestPeer;
   }
 
+  /** Returns whether every one of {@code replicas} that responds sheds load, and one does. */
+  boolean areAllShedding(List<NodeId> replicas, long nowNanos) {
+    boolean isAnyShedding = false;
+    for (NodeId replica : replicas) {
+      PeerState peer = getPeer(replica, nowNanos);
+      if (peer.isShedding(nowNanos)) {
+        isAnyShedding = true;
+      } else if (!peer.isSuspected()) {
+        return false;
+      }
+    }
+    return isAnyShedding;
+  }
+
   PeerState getPeer(NodeId nodeId, long nowNanos) {
     PeerState peer = peers.get(nodeId);
     return peer != null ? peer : peers.computeIfAbsent(nodeId, id -> new PeerState(id, nowNanos));

@@ -18,6 +18,8 @@ import java.util.List;
  * @param timeoutMillis the read is cancelled if it has not ended by then
  * @param toleratesQueueing whether an overloaded node should queue the read for longer than usual,
  *     because rejecting it would waste the work of many other nodes
+ * @param isLaterRound whether an earlier round of the client read has completed, which a refusal
+ *     would waste. Needs feature version 5.
  * @param releasedIds earlier reads of the sender that are no longer needed
  */
 public record ReadRequest<Q>(
@@ -29,11 +31,13 @@ public record ReadRequest<Q>(
     int newestGeneration,
     long timeoutMillis,
     boolean toleratesQueueing,
+    boolean isLaterRound,
     List<ShardTarget> targets,
     List<Long> releasedIds,
     Q body) {
   private static final int TOLERATES_QUEUEING_FLAG = 1;
   private static final int TOLERATES_NEXT_EPOCH_FLAG = 2;
+  private static final int LATER_ROUND_FLAG = 4;
 
   static <Q> Codec<ReadRequest<Q>> createCodec(Codec<Q> bodyCodec) {
     return Codec.of(
@@ -47,7 +51,8 @@ public record ReadRequest<Q>(
               .writeVarLong(request.timeoutMillis)
               .writeByte(
                   (request.toleratesQueueing ? TOLERATES_QUEUEING_FLAG : 0)
-                      | (request.toleratesNextEpoch ? TOLERATES_NEXT_EPOCH_FLAG : 0))
+                      | (request.toleratesNextEpoch ? TOLERATES_NEXT_EPOCH_FLAG : 0)
+                      | (request.isLaterRound ? LATER_ROUND_FLAG : 0))
               .writeList(request.targets, ShardTarget.CODEC::write)
               .writeList(request.releasedIds, BinaryWriter::writeLong);
           bodyCodec.write(writer, request.body);
@@ -69,6 +74,7 @@ public record ReadRequest<Q>(
               newestGeneration,
               timeoutMillis,
               (flags & TOLERATES_QUEUEING_FLAG) != 0,
+              (flags & LATER_ROUND_FLAG) != 0,
               reader.readList(ShardTarget.CODEC::read),
               reader.readList(BinaryReader::readLong),
               bodyCodec.read(reader));

@@ -132,6 +132,11 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
     requestedTarget.indexScope().checkIndices(requestedTarget.expression(), metadata);
     resolvedIndices = metadata;
+    if (!target.isBatchWork()) {
+      for (int i = 0; i < metadata.size(); i++) {
+        scope.checkAdmission(getPlan(map, metadata, i));
+      }
+    }
     return compileSearch(scope, map, metadata)
         .thenCompose(
             compiled -> {

@@ -259,6 +259,7 @@ public final class SearchReplay {
               /* newestGeneration= */ Integer.MAX_VALUE,
               timeout.toMillis(),
               /* toleratesQueueing= */ false,
+              /* isLaterRound= */ false,
               List.of(target),
               /* releasedIds= */ List.of(),
               search.request());

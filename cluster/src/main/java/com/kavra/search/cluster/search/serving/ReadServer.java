@@ -53,6 +53,9 @@ public final class ReadServer {
   private static final int MAX_READ_COUNT = 131_072;
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
 
+  /** Between the queue's target delay and the wait after which an overloaded node drops a task. */
+  private static final Duration MAX_LATER_ROUND_QUEUE_DELAY = Duration.ofMillis(35);
+
   private final Transport transport;
   private final SerialExecutor executor;
   private final Scheduler scheduler;
@@ -156,6 +159,16 @@ public final class ReadServer {
   }
 
   /**
+   * The queue of a shedding node crosses its target delay many times a second. If only a costly
+   * level sheds, the first round was not limited by it, so the later one gets no tolerance.
+   */
+  private boolean toleratesLaterRound(ReadRequest<?> request) {
+    return request.isLaterRound()
+        && scheduler.isSheddingLoad()
+        && scheduler.estimateQueueDelayNanos() <= MAX_LATER_ROUND_QUEUE_DELAY.toNanos();
+  }
+
+  /**
    * Asks coordinators for only {@code share}, from 0 to 1, of the reads that another replica can
    * serve.
    */
@@ -222,7 +235,8 @@ public final class ReadServer {
     if (reads.size() >= MAX_READ_COUNT
         || (isSheddable
             && scheduler.shouldShedLoad(shape)
-            && mayReject(request.toleratesQueueing()))) {
+            && mayReject(request.toleratesQueueing())
+            && !toleratesLaterRound(request))) {
       return CompletableFuture.completedFuture(createRefusal());
     }
     ActiveRead read =

@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every node uses the counts of the state that it reads, in an index of millions of documents. */
 final class ExactStatisticsTest {
@@ -127,9 +127,6 @@ final class ExactStatisticsTest {
    * shards often accepts the counting round and refuses the query.
    */
   @Test
-  @ExpectedToFail(
-      value = "Each shard decides the admission of each round anew",
-      withExceptions = AssertionError.class)
   void shardThatHasCountedASearchAcceptsItsQueryJustAboveTheTargetDelay() {
     ReadNode coordinator = cluster.nodes.getLast();
     List<ReadNode> replicasOfOneShard = cluster.nodes.subList(3, 6);
@@ -144,9 +141,6 @@ final class ExactStatisticsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A coordinator remembers a refusal only for a quarter of the replica's queue delay",
-      withExceptions = AssertionError.class)
   void searchesThatASheddingShardRefusesRarelyStartACountingRound() {
     for (ReadNode node : cluster.nodes.subList(3, 6)) {
       node.overloaded = true;
@@ -166,15 +160,61 @@ final class ExactStatisticsTest {
         .isLessThan(searchCount / 10L * getOwningShards().size());
   }
 
+  @ParameterizedTest(name = "a queue of {0} ms, only one cost is refused: {1}")
+  @CsvSource({"36, false", "21, true"})
+  void countedSearchIsRefusedByALongQueueOrForItsCost(int delayMillis, boolean refusesOneCost) {
+    CompletableFuture<Boolean> isRefused =
+        startSearch(
+            cluster.nodes.getLast(),
+            () -> {
+              for (ReadNode node : cluster.nodes.subList(3, 6)) {
+                node.overloadDelay = Duration.ofMillis(delayMillis);
+                node.overloaded = !refusesOneCost;
+                node.refusesOneCost = refusesOneCost;
+              }
+            });
+
+    assertThat(cluster.simulator.waitFor(isRefused)).isTrue();
+  }
+
+  @ParameterizedTest(name = "{0} replicas shed load")
+  @ValueSource(ints = {0, 2})
+  void noSearchIsThrottledSoonAfterOneReplicaHasRecovered(int sheddingCount) {
+    ReadNode coordinator = cluster.nodes.getLast();
+    List<ReadNode> replicasOfOneShard = cluster.nodes.subList(3, 6);
+    replicasOfOneShard.forEach(node -> node.overloaded = true);
+    assertThat(countRefusals(coordinator, /* searchCount= */ 500)).isEqualTo(500);
+
+    replicasOfOneShard.subList(sheddingCount, 3).forEach(node -> node.overloaded = false);
+    var _ = countRefusals(coordinator, /* searchCount= */ 300);
+
+    // A shedding replica is tried again whenever its load report has expired.
+    assertThat(countRefusals(coordinator, /* searchCount= */ 500))
+        .isLessThanOrEqualTo(10L * sheddingCount);
+  }
+
+  /** Starts a search each millisecond, and returns how many got a 429. */
+  private long countRefusals(ReadNode coordinator, int searchCount) {
+    List<CompletableFuture<Boolean>> refusals = new ArrayList<>();
+    for (int i = 0; i < searchCount; i++) {
+      refusals.add(startSearch(coordinator, () -> {}));
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+    return refusals.stream().filter(cluster.simulator::waitFor).count();
+  }
+
   /** Runs a counting round, {@code afterCounting} and a query. Yields whether they got a 429. */
   private CompletableFuture<Boolean> startSearch(ReadNode node, Runnable afterCounting) {
     return node.dispatcher
         .runRead(
             ReadMessages.DEFAULT_TIMEOUT,
-            (scope, map) ->
-                resolveStatistics(node, scope, map)
-                    .thenRun(afterCounting)
-                    .thenCompose(_ -> node.readIndex(scope, map, /* slicesPerShard= */ 1)))
+            (scope, map) -> {
+              scope.checkAdmission(
+                  node.dispatcher.getPlan(map, map.getIndex(ReadCluster.INDEX_ID)));
+              return resolveStatistics(node, scope, map)
+                  .thenRun(afterCounting)
+                  .thenCompose(_ -> node.readIndex(scope, map, /* slicesPerShard= */ 1));
+            })
         .handle(
             (_, failure) -> {
               checkState(

@@ -226,6 +226,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   @Override
+  public boolean isSheddingLoad() {
+    return overloaded;
+  }
+
+  @Override
   public long estimateQueueDelayNanos() {
     return overloaded || refusesOneCost ? overloadDelay.toNanos() : 0;
   }

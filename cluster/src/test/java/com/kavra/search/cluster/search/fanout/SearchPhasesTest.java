@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -21,6 +23,7 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -293,6 +296,27 @@ class SearchPhasesTest {
 
     assertThat(search.exceptionNow()).hasMessageContaining("by zero");
     assertThat(cluster.countOpenSnapshots()).isZero();
+  }
+
+  @Test
+  void searchesThatOneShardKeepsRefusingRarelyReachTheOthers() {
+    List<NodeId> replicas = cluster.findOwner(new PartitionId(0, 0)).location.replicas();
+    for (ReadNode node : cluster.nodes) {
+      node.overloaded = replicas.contains(node.id);
+      node.overloadDelay = ReadMessages.MAX_TOLERATED_QUEUE_DELAY.plusMillis(1);
+    }
+    List<CompletableFuture<?>> searches = new ArrayList<>();
+
+    for (int i = 0; i < 2000; i++) {
+      searches.add(startCheckedSearch(0, 10, 10_000));
+      cluster.simulator.runFor(Duration.ofMillis(5));
+    }
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(searches).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(cluster.nodes.getLast().dispatcher.getMetrics().subRequests().sum())
+        .as("the sub-requests, of which there are 1,156 without the throttle")
+        .isLessThan(500);
   }
 
   private long countRepeats() {

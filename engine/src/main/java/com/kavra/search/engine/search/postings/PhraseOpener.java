@@ -75,7 +75,8 @@ final class PhraseOpener implements FrequencyReader {
       decoder = null;
       postingsByTerm.put(
           term,
-          ResidentTerm.findCopy(new PostingsKey.SingleTerm(phrase.field(), term), postings, context));
+          ResidentTerm.findCopy(
+              new PostingsKey.SingleTerm(phrase.field(), term), postings, context));
     }
   }
 }
