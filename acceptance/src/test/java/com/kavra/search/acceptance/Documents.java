@@ -25,7 +25,8 @@ public final class Documents {
     return !sendRange(client, index, firstId, endId).get("errors").asBoolean();
   }
 
-  private static JsonNode sendRange(RestClient client, String index, int firstId, int endId) {
+  /** Like {@link #writeRange}, but returns the bulk response whatever its items say. */
+  public static JsonNode sendRange(RestClient client, String index, int firstId, int endId) {
     String lines =
         IntStream.range(firstId, endId)
             .mapToObj(

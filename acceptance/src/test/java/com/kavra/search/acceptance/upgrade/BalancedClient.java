@@ -1,5 +1,9 @@
 package com.kavra.search.acceptance.upgrade;
 
+import tools.jackson.databind.JsonNode;
+import com.kavra.search.acceptance.upgrade.MixedCluster.Release;
+import com.kavra.search.cli.local.LocalNode;
+import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.acceptance.Documents;
@@ -12,21 +16,27 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Writes and searches, without retries, through the nodes whose last {@code /_ready} succeeded. */
+/**
+ * Writes and searches through the nodes whose last {@code /_ready} succeeded. Every request must
+ * succeed at once, except for a write that a full send queue between two old nodes refuses.
+ */
 final class BalancedClient implements AutoCloseable {
   private static final String INDEX = "balanced";
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(500);
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
 
+  private final MixedCluster cluster;
   private final List<RestClient> clients;
   private final Set<RestClient> readyClients = ConcurrentHashMap.newKeySet();
   private final ClientLoops loops = new ClientLoops();
   private RestClient excludedClient;
   private int requestCount;
   private int documentCount;
+  private int refusalCount;
 
-  BalancedClient(List<RestClient> clients) {
-    this.clients = clients;
+  BalancedClient(MixedCluster cluster) {
+    this.cluster = cluster;
+    clients = cluster.getClients();
     clients.getFirst().put("/" + INDEX, "{}").requireSuccess();
     clients.forEach(client -> loops.startLoop(PROBE_INTERVAL, () -> probeNode(client)));
     loops.startLoop(REQUEST_INTERVAL, this::writeAndSearch);
@@ -45,7 +55,8 @@ final class BalancedClient implements AutoCloseable {
     loops.stop();
     assertThat(documentCount).isPositive();
     System.out.println(
-        documentCount + " writes and as many searches succeeded through ready nodes");
+        "%d writes and as many searches succeeded through ready nodes, and old nodes refused %d"
+            .formatted(documentCount, refusalCount));
   }
 
   private void probeNode(RestClient client) {
@@ -58,11 +69,38 @@ final class BalancedClient implements AutoCloseable {
   }
 
   private synchronized void writeAndSearch() {
-    RestClient client = clients.get(requestCount++ % clients.size());
-    if (readyClients.contains(client) && !client.equals(excludedClient)) {
-      Documents.writeRange(client, INDEX, documentCount, documentCount + 1);
-      documentCount++;
-      assertThat(Documents.countBelow(client, INDEX, documentCount)).isEqualTo(documentCount);
+    int nodeIndex = requestCount++ % clients.size();
+    RestClient client = clients.get(nodeIndex);
+    if (!readyClients.contains(client) || client.equals(excludedClient)) {
+      return;
     }
+    LocalNode coordinator = cluster.getNodes().get(nodeIndex);
+    JsonNode response = Documents.sendRange(client, INDEX, documentCount, documentCount + 1);
+    if (response.get("errors").asBoolean()) {
+      assertThat(isFullQueueBetweenOldNodes(coordinator, response.at("/items/0/index")))
+          .as(
+              "%s answered %s, with the releases %s",
+              coordinator.getName(),
+              response,
+              Lists.transform(cluster.getNodes(), cluster::getRelease))
+          .isTrue();
+      refusalCount++;
+    } else {
+      documentCount++;
+    }
+    assertThat(Documents.countBelow(client, INDEX, documentCount)).isEqualTo(documentCount);
+  }
+
+  /**
+   * A leader of 0.3.0 or 0.4.0 resends its backlog to a restarted follower of such a release until
+   * its send queue is full. No code of this build runs on either end of that connection.
+   */
+  private boolean isFullQueueBetweenOldNodes(LocalNode coordinator, JsonNode item) {
+    String reason = item.at("/error/reason").asString();
+    return item.get("status").asInt() == 429
+        && cluster.getRelease(coordinator) != Release.CURRENT
+        && cluster.getNodes().stream()
+            .filter(node -> cluster.getRelease(node) != Release.CURRENT)
+            .anyMatch(node -> reason.contains(node.getTransportAddress() + ": no space for"));
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.acceptance.upgrade;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Joiner;
 import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.PreviousRelease;
@@ -32,6 +33,7 @@ final class MixedCluster implements AutoCloseable {
   private final int basePort;
   private final List<LocalNode> nodes;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private final Map<LocalNode, Release> releases = new ConcurrentHashMap<>();
 
   MixedCluster(Path directory, int nodeCount) {
     this.directory = directory;
@@ -50,6 +52,11 @@ final class MixedCluster implements AutoCloseable {
 
   List<RestClient> getClients() {
     return nodes.stream().map(LocalNode::getClient).toList();
+  }
+
+  /** Returns the release with which {@code node} was last launched. */
+  Release getRelease(LocalNode node) {
+    return releases.get(node);
   }
 
   Process launchNode(LocalNode node, Release release) throws IOException {
@@ -96,6 +103,7 @@ final class MixedCluster implements AutoCloseable {
             .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
             .start();
     processes.add(process);
+    releases.put(node, release);
     Files.writeString(node.directory().resolve("node.pid"), Long.toString(process.pid()));
     return process;
   }

@@ -108,7 +108,7 @@ final class RollingUpgradeIT {
           1,
           directory,
           () -> {
-            try (var balancedClient = new BalancedClient(cluster.getClients())) {
+            try (var balancedClient = new BalancedClient(cluster)) {
               for (Release release : List.of(Release.CURRENT, previousRelease, Release.CURRENT)) {
                 rollNodes(release, balancedClient);
               }
