@@ -11,6 +11,7 @@ Only a process that takes part in a recovery skips the seeds. The first fix skip
 A node that finds its disk rolled back also keeps the shards that it led alone in `quarantine/`.
 
 **Cost.** After a reboot, a shard with one copy waits for the metadata group's majority, and for up to two more elections of 0.4 to 0.8 s. A sole metadata voter waits for its seeds, and logs which.
+At first its `/_ready` answered 200 meanwhile. `HealthView` now makes it `unavailable`, and names the seeds as the cause.
 
 **Open.** A one-node disk whose `cluster.seeds` names no other node equals that of a real one-node cluster, which must serve.
 Without a reboot the record in shared memory shows the rollback, but a real one-node cluster may be restored from a copy too, so it is not used.

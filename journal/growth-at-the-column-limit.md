@@ -21,6 +21,16 @@ The cost is smaller batches near the limit. Only this long test shows it, and no
 
 `CheckedRound` allowed two minutes for green health, and two more for the moves. One limit of two minutes now covers both. It starts when the last fault is healed, and so includes the wait for a cluster that is not red.
 
+[Four histories](fault-testing.md) of release 0.4.0 missed that limit on overloaded machines. Their harnesses are gone, so their seeds no longer select the same faults.
+Histories with their options and final steps ran on commit 7b53cb68, each on eight idle cores. None had a violation.
+
+| Original | Options of the repeat | Settled after |
+|---|---|---|
+| Seed 9104 | Six nodes, two waves, clustered segments, and a final drain of two nodes | 65 s |
+| Seed 9303 | `FaultToleranceIT`, across an upgrade from 0.3.0 | 7 s |
+| Seed 9321 | Five nodes, and a final kill of all during a drain. A directory replaced S3. | 86 s |
+| The final check | 80 s of kills, stops, pauses, cuts and emptied disks, on four or five nodes | 90 s |
+
 One history of 90 s with all kinds of fault, on seven nodes and three otherwise idle cores, settled 58 s after its faults had ended. Two things delay settling without any work being stuck:
 
 - `rebalancing` stays true while an emptied shard is kept, which is 30 s after its last move. Health was green from the second second on.

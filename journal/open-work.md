@@ -11,14 +11,12 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
 - An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
-- While a sole voter waits for its seeds, `/_ready` answers 200, and health says only that the group has no leader.
 - A hung disk during a reboot of all three voters stops them until it returns. Draining one of six nodes at 65% of the column limit took over four minutes for 9,600 documents.
 - Documents of 15 MB on 256 MB need [decoding without copies](bug-small-heaps-refuse-documents.md).
 - Indices that share synonyms are each charged for them.
 - The receipts of jobs are [bounded](bug-task-receipts-unbounded.md), but in no heap account.
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed twice. Its estimate of twice the size for an imported partition is not measured.
-- Of the histories that missed the two minutes of progress, none was [repeated](growth-at-the-column-limit.md#time-to-settle) with its own seed and options.
 
 ## Before the release
 
@@ -82,7 +80,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Tests
 
-- Two [histories](fault-testing.md) on an overloaded machine missed the two-minute limit of progress. [Seven tests are weaker](test-review.md) than in 0.3.0.
+- [Seven tests are weaker](test-review.md) than in 0.3.0.
 - Not run since the last changes to their code: the last four mutations of `DeliberateBugTest`, and the [power losses](power-loss.md).
 - `RandomRequestsIT -Drule=ranking_search` fails on two documented differences.
 - Untried: S3 over HTTPS or across a partition, and remote reindexing with TLS.

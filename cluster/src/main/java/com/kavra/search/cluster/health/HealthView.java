@@ -89,6 +89,12 @@ public record HealthView(
           "No controller answers; it needs a majority of "
               + map.getSortedNodeNames(map.getMetadataGroup().voters()));
     }
+    boolean isLeaderlessSoleVoter =
+        summary == null && map.getMetadataGroup().voters().equals(List.of(localNode));
+    if (isLeaderlessSoleVoter) {
+      problems.add(
+          "This node is the only voter of the metadata group. After a reboot it waits for every node in cluster.seeds, and its log names those that are silent");
+    }
     problems.addAll(describeAwaitedVoters(map, awaitedVoters, isReachable));
     unreachableNodes.forEach(
         node -> problems.add("Node [%s] is unreachable".formatted(node.name())));
@@ -125,7 +131,7 @@ public record HealthView(
                 shard -> lacksMajority(shard, isReachable.and(node -> !node.equals(localNode))));
     boolean canServe =
         summary == null
-            ? unavailableShards.isEmpty() && !withholdsNeededVote
+            ? unavailableShards.isEmpty() && !withholdsNeededVote && !isLeaderlessSoleVoter
             : unavailableShards.isEmpty() || unavailableShards.size() < shardsInUse.size();
     return new HealthView(
         health,

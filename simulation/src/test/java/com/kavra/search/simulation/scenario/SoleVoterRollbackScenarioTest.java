@@ -1,5 +1,7 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.cluster.health.HealthMonitor;
+import com.kavra.search.cluster.node.ClusterNode;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +64,24 @@ final class SoleVoterRollbackScenarioTest {
     restoreAlone(backup, /* isRebooted= */ true);
 
     assertNoWriteIsLost();
+  }
+
+  @Test
+  void soleVoterThatWaitsForASeedIsUnavailableAndNamesTheCause() {
+    DiskImage backup = growOneNodeCluster();
+    restored.setSeeds(listAddresses(shop.cluster));
+    restoreAlone(backup, /* isRebooted= */ true);
+    ClusterNode node = restored.getClusterNode();
+    HealthMonitor monitor =
+        HealthMonitor.start(
+            node.getEnvironment(),
+            node.getMapSource(),
+            node.getReplicationService()::listAwaitedVoters);
+
+    shop.simulator.runFor(Duration.ofSeconds(15));
+
+    assertThat(monitor.getView().canServe()).isFalse();
+    assertThat(monitor.getView().problems()).anyMatch(problem -> problem.contains("cluster.seeds"));
   }
 
   @Test
