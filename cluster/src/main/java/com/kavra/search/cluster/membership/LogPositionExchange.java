@@ -69,13 +69,14 @@ final class LogPositionExchange {
     environment
         .transport()
         .register(GET_NODE_ID, (_, _) -> completedFuture(environment.getLocalNodeId()));
+    var recoveryRequests = new RecoveryPositionRequests(executor, host, REQUEST_TIMEOUT);
     host.setPositionSource(
         (voter, groupId) ->
             (hasFeatureVersion5()
                     ? environment
                         .transport()
                         .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
-                    : host.fetchRecoveryPosition(voter, groupId, REQUEST_TIMEOUT))
+                    : recoveryRequests.fetchLogEnd(voter, groupId))
                 .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor));
   }
 
