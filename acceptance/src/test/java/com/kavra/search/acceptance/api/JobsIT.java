@@ -146,11 +146,13 @@ final class JobsIT {
     JsonNode indexPage = get("/" + alias + "-0" + search);
     JsonNode indexPatternPage = get("/" + alias + "-0*" + search);
     JsonNode aliasPatternPage = get("/*" + alias + search);
+    JsonNode sharedPatternPage = get("/%s*,-%<s-1".formatted(alias) + search);
 
     runLiveReindex("/_kavra/%s/reindex/%<s-1".formatted(alias));
 
     assertThat(continueScroll(aliasPage).status()).isEqualTo(404);
     assertThat(continueScroll(aliasPatternPage).status()).isEqualTo(404);
+    assertThat(continueScroll(sharedPatternPage).status()).isEqualTo(404);
     assertThat(continueScroll(indexPatternPage).requireSuccess().at("/hits/hits")).hasSize(1);
     assertThat(continueScroll(indexPage).requireSuccess().at("/hits/hits")).hasSize(1);
     continueScroll(get("/" + alias + search)).requireSuccess();

@@ -1,13 +1,12 @@
 package com.kavra.search.acceptance.upgrade;
 
-import tools.jackson.databind.JsonNode;
-import com.kavra.search.acceptance.upgrade.MixedCluster.Release;
-import com.kavra.search.cli.local.LocalNode;
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.faults.workload.ClientLoops;
+import com.kavra.search.acceptance.upgrade.MixedCluster.Release;
+import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.ErrorResponseException;
 import com.kavra.search.client.RestClient;
 import java.io.UncheckedIOException;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Writes and searches through the nodes whose last {@code /_ready} succeeded. Every request must

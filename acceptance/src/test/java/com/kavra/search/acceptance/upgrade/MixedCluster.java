@@ -1,6 +1,5 @@
 package com.kavra.search.acceptance.upgrade;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.base.Joiner;
 import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.PreviousRelease;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 

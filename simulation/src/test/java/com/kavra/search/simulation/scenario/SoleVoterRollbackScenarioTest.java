@@ -1,10 +1,10 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.cluster.health.HealthMonitor;
-import com.kavra.search.cluster.node.ClusterNode;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.health.HealthMonitor;
+import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.simulated.SimulatedNetwork;

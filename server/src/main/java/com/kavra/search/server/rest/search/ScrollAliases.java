@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * The requested alias of each index whose own name a scroll has not selected. A live reindex moves
+ * The requested alias of each index whose own name a scroll does not list. A live reindex moves
  * every alias and blocks the old index, whose later pages would then lack acknowledged writes. From
  * feature version 5 on, the aliases follow the cursor in a scroll id.
  */
@@ -34,7 +34,7 @@ record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
                 .anyMatch(term -> term.equals("_all") || NamePatterns.matches(term, name));
     Map<IndexId, String> aliases = new LinkedHashMap<>();
     for (IndexMetadata index : indices) {
-      if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !isRequested.test(index.name())) {
+      if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !terms.contains(index.name())) {
         index.aliases().stream()
             .filter(isRequested)
             .findFirst()
