@@ -4,10 +4,11 @@
 - **Symptom:** With the long 2^53+1 in one index and the double 2^53 in another, descending pages of one hit never returned the long.
 - **Cause:** The merge compared the two as doubles and saw a tie, while the long's index applied the cursor exactly. A `float` index had the same fault from 2^24 on, since it rounded the cursor of a long.
 - **Fix:** From feature version 5, if a sort field has integers in only some indices of a search, each index reads an integer cursor exactly. It also shows a floating-point value between 2^53 and 2^63 as the long with its shortest digits, such as 1152921504606847000 for 2^60. Merges and cursors then compare longs, and a cursor has one meaning.
+- **Also:** The `after` key of a `composite` aggregation had the same fault, and has the same fix.
 - **Failed attempts:**
   - An exact comparison of a long with a double had no feature version, and the cursor did. Before the finalization, a field that was not the first sort key then repeated two hits for ever, where 0.4.0 was right. Hits are compared as in 0.4.0 again.
   - A double index took an integer for a double if it was that double's exact or shortest form. A long can have the same digits.
   - Telling the highest long from 2^63 broke clients that send a missing value's cursor as a double.
 - **Cost:** Such a search shows `1.0E16` as `10000000000000000`.
-- **Limit:** Before the finalization, pages are as wrong as in 0.4.0. A node of that release may coordinate or serve any page, and it rounds in the merge but not in the first key of a cursor.
+- **Limit:** Before the finalization, pages of hits are as wrong as in 0.4.0, and those of buckets stay wrong too. A node of that release may coordinate or serve any page, and it rounds in the merge but not in the first key of a cursor.
 - **Test:** `MixedNumberPagingTest`, `ClientRequestsTest.integerCursorOfADoubleIsRoundedIfNoIndexHasLongs`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
+import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** {@code search_after} over indices in which the sort field has different numeric types. */
+/** Pages of hits and buckets over indices in which a field has different numeric types. */
 final class MixedNumberPagingTest {
   private static final String MAPPING =
       "{'code': {'type': '%s'}, 'group': {'type': 'long'}, 'rank': {'type': 'long'}}";
@@ -45,6 +46,42 @@ final class MixedNumberPagingTest {
   @ParameterizedTest
   @CsvSource({"double, false", "double, true", "float, false", "float, true"})
   void pagesOfOneHitEqualOnePage(String floatingType, boolean sendsStrings) throws IOException {
+    int documentCount = createIndicesWithLargeCodes(floatingType);
+
+    for (String prefix : List.of("", "'group', ")) {
+      for (String order : List.of("asc", "desc")) {
+        assertCompletePages(
+            "%s{'code': '%s'}, 'rank'".formatted(prefix, order),
+            documentCount,
+            value -> sendsStrings ? "'" + formatNumber(value) + "'" : formatNumber(value));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"double, asc", "double, desc", "float, asc", "float, desc"})
+  void compositePagesHaveEachBucketOnce(String floatingType, String order) throws IOException {
+    int documentCount = createIndicesWithLargeCodes(floatingType);
+    String sources =
+        "'sources': [{'code': {'terms': {'field': 'code', 'order': '%s'}}}, {'rank': {'terms': {'field': 'rank'}}}]"
+            .formatted(order);
+
+    List<SortValue> keys = new ArrayList<>();
+    List<AggregationResult.Bucket> page = readCompositePage(sources);
+    while (!page.isEmpty() && keys.size() <= documentCount) {
+      keys.add(page.getFirst().key());
+      List<SortValue> after = ((SortValue.OfTuple) keys.getLast()).values();
+      page =
+          readCompositePage(
+              "%s, 'after': {'code': %s, 'rank': %s}"
+                  .formatted(sources, formatNumber(after.get(0)), formatNumber(after.get(1))));
+    }
+
+    assertThat(keys).hasSize(documentCount).doesNotHaveDuplicates();
+  }
+
+  /** Returns the number of documents, each of which has a rank of its own. */
+  private int createIndicesWithLargeCodes(String floatingType) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     List<Long> codes = new ArrayList<>(List.of(Long.MAX_VALUE, Long.MAX_VALUE - 1));
     for (long base : new long[] {1L << 40, 1L << 53, 1L << 60, -1L << 60, random.nextLong()}) {
@@ -56,15 +93,7 @@ final class MixedNumberPagingTest {
       SearchFixture index = createIndex(type, FeatureVersion.LATEST);
       codes.forEach(code -> addDocument(index, code, random.nextLong()));
     }
-
-    for (String prefix : List.of("", "'group', ")) {
-      for (String order : List.of("asc", "desc")) {
-        assertCompletePages(
-            "%s{'code': '%s'}, 'rank'".formatted(prefix, order),
-            2 * codes.size(),
-            value -> sendsStrings ? "'" + formatNumber(value) + "'" : formatNumber(value));
-      }
-    }
+    return 2 * codes.size();
   }
 
   /** Nodes of 0.4.0 round the long, so merges and cursors on the others must do the same. */
@@ -122,7 +151,24 @@ final class MixedNumberPagingTest {
   }
 
   private List<RankedHit> searchIndices(String json) {
-    SearchRequest request = SearchRequestParser.parse(json.replace('\'', '"').getBytes(UTF_8));
+    return mergeResults(parseRequest(json)).hits();
+  }
+
+  private List<AggregationResult.Bucket> readCompositePage(String options) {
+    SearchRequest request =
+        parseRequest(
+            "{'size': 0, 'aggs': {'page': {'composite': {'size': 1, %s}}}}".formatted(options));
+    List<AggregationResult> results =
+        new ResultMerger(request)
+            .reduceAggregations(mergeResults(request), 0, FeatureVersion.LATEST);
+    return ((AggregationResult.CompositeResult) results.getFirst()).buckets();
+  }
+
+  private static SearchRequest parseRequest(String json) {
+    return SearchRequestParser.parse(json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private QueryResult mergeResults(SearchRequest request) {
     FallbackFields fallbackFields =
         FallbackFields.selectFields(
             request, Lists.transform(indices, index -> index.getSchema().mapping()));
@@ -143,7 +189,7 @@ final class MixedNumberPagingTest {
         snapshot.release();
       }
     }
-    return new ResultMerger(request).merge(results).hits();
+    return new ResultMerger(request).merge(results);
   }
 
   private static String formatNumber(SortValue value) {

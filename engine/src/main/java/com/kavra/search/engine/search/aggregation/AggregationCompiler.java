@@ -125,6 +125,7 @@ record AggregationCompiler(
           CompositeAggregator.compileFactory(
               composite,
               name -> fallbackFields.findField(mapping, name),
+              fallbackFields::hasField,
               queries.getFeatureVersion(),
               queries.getNowMillis());
       case Aggregation.DateHistogram histogram ->

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,7 @@ final class CompositeAggregator extends BucketAggregator {
   static AggregationPlan.Factory compileFactory(
       Aggregation.Composite definition,
       Function<String, @Nullable FieldMapping> fields,
+      Predicate<FieldMapping> hasMixedTypes,
       FeatureVersion version,
       long nowMillis) {
     List<Supplier<CompositeColumn>> columnFactories = new ArrayList<>();
@@ -96,7 +98,8 @@ final class CompositeAggregator extends BucketAggregator {
     for (CompositeSource source : definition.sources()) {
       FieldValues values =
           CompositeColumn.resolveValues(source, fields.apply(source.field()), version);
-      columnFactories.add(() -> new CompositeColumn(source, values));
+      boolean isMixed = version.isAtLeast(FeatureVersion.V5) && hasMixedTypes.test(values.field());
+      columnFactories.add(() -> new CompositeColumn(source, values, isMixed));
       if (!definition.after().isEmpty()) {
         afterValues.add(
             columnFactories
@@ -290,8 +293,8 @@ final class CompositeAggregator extends BucketAggregator {
   }
 
   /**
-   * A fraction in an integer source has no code, so later sources keep their elements of {@code
-   * target}.
+   * A number of another index may have no code, and later sources then keep their elements of
+   * {@code target}.
    */
   private void encodeTuple(SortValue key, long[] target) {
     for (int i = 0; i < columns.size(); i++) {
@@ -305,7 +308,7 @@ final class CompositeAggregator extends BucketAggregator {
       long code = columns.get(i).encodeKey(value);
       target[2 * i] = 0;
       target[2 * i + 1] = source.descending() ? ~code : code;
-      if (value instanceof SortValue.OfDouble
+      if ((value instanceof SortValue.OfDouble || value instanceof SortValue.OfLong)
           && columns.get(i).decodeKey(code).compareTo(value) != 0) {
         return;
       }

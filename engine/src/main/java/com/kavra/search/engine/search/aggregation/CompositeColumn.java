@@ -29,11 +29,17 @@ final class CompositeColumn {
   private final CompositeSource source;
   private final FieldValues values;
   private final boolean hasDoubleKeys;
+  private final boolean hasMixedTypes;
   private final LongUnaryOperator codeFunction;
   private @Nullable KeywordOrdinals ordinals;
   private @Nullable NumericColumn numbers;
 
-  CompositeColumn(CompositeSource source, FieldValues values) {
+  /**
+   * @param hasMixedTypes whether the field may have integers in only some indices of the search
+   */
+  CompositeColumn(CompositeSource source, FieldValues values, boolean hasMixedTypes) {
+    this.hasMixedTypes =
+        hasMixedTypes && source.grouping() instanceof CompositeSource.Grouping.Terms;
     this.source = source;
     this.values = values;
     this.hasDoubleKeys =
@@ -82,7 +88,10 @@ final class CompositeColumn {
     }
     // The key may come from an index in which the field has a wider type.
     if (after instanceof Scalar.Decimal(double number, _)) {
-      return new SortValue.OfDouble(number);
+      return createDoubleKey(number);
+    }
+    if (after instanceof Scalar.Integral(long integer) && hasDoubleKeys && hasMixedTypes) {
+      return new SortValue.OfLong(integer);
     }
     if (after instanceof Scalar.Integral(long integer) && !hasDoubleKeys) {
       return decodeKey(integer);
@@ -139,7 +148,7 @@ final class CompositeColumn {
       int ordinal = ordinals == null ? 0 : ordinals.findOrdinal(new BytesRef(term));
       return ordinal >= 0 ? 2L * ordinal + 1 : 2L * ~ordinal;
     }
-    if (key instanceof SortValue.OfLong(long integer)) {
+    if (key instanceof SortValue.OfLong(long integer) && !hasDoubleKeys) {
       return integer;
     }
     return hasDoubleKeys ? FieldMapping.encodeDouble(key.toDouble()) : (long) key.toDouble();
@@ -151,11 +160,16 @@ final class CompositeColumn {
           ordinals.getTerm((int) (code / 2), new BytesRef()).utf8ToString());
     }
     if (hasDoubleKeys) {
-      return new SortValue.OfDouble(FieldMapping.decodeDouble(code));
+      return createDoubleKey(FieldMapping.decodeDouble(code));
     }
     return values.format().kind() == ValueFormat.Kind.BOOLEAN
         ? new SortValue.OfBoolean(code != 0)
         : new SortValue.OfLong(code);
+  }
+
+  private SortValue createDoubleKey(double number) {
+    SortValue key = new SortValue.OfDouble(number);
+    return hasMixedTypes ? key.convertLargeToLong() : key;
   }
 
   private LongUnaryOperator createCodeFunction() {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The aggregated fields that only some indices of a search map. The other indices use these
  * definitions, so that {@code missing}, bounds and keys have one meaning in all partial results. A
- * sort field is listed if only some indices have widened it, or if it has integers in only some.
+ * field that orders hits or composite buckets is listed if only some indices have widened it, or if
+ * it has integers in only some.
  */
 public record FallbackFields(List<FieldMapping> fields) {
   public static final FallbackFields NONE = new FallbackFields(List.of());
@@ -40,9 +41,9 @@ public record FallbackFields(List<FieldMapping> fields) {
                     streamFieldNames(request.aggregations())
                         .distinct()
                         .flatMap(name -> selectDefinition(name, mappings)),
-                    Stream.concat(request.sort().stream(), streamSortKeys(request.aggregations()))
+                    streamOrderFields(request.sort(), request.aggregations())
                         .distinct()
-                        .flatMap(key -> selectMixedSortField(key, mappings)))
+                        .flatMap(name -> selectMixedField(name, mappings)))
                 .toList());
   }
 
@@ -75,15 +76,9 @@ public record FallbackFields(List<FieldMapping> fields) {
             .stream();
   }
 
-  private static Stream<FieldMapping> selectMixedSortField(SortKey key, List<Mapping> mappings) {
-    if (!(key instanceof SortKey.Field fieldKey)) {
-      return Stream.empty();
-    }
+  private static Stream<FieldMapping> selectMixedField(String name, List<Mapping> mappings) {
     List<FieldMapping> definitions =
-        mappings.stream()
-            .map(mapping -> mapping.findField(fieldKey.field()))
-            .filter(Objects::nonNull)
-            .toList();
+        mappings.stream().map(mapping -> mapping.findField(name)).filter(Objects::nonNull).toList();
     List<FieldMapping> widened = definitions.stream().filter(LongWidening::isWidened).toList();
     if (!widened.isEmpty()) {
       return widened.size() == mappings.size() ? Stream.empty() : Stream.of(widened.getFirst());
@@ -95,13 +90,26 @@ public record FallbackFields(List<FieldMapping> fields) {
         : Stream.empty();
   }
 
-  private static Stream<SortKey> streamSortKeys(List<Aggregation> aggregations) {
-    return aggregations.stream()
-        .flatMap(
-            aggregation ->
-                aggregation instanceof Aggregation.TopHits topHits
-                    ? topHits.options().sort().stream()
-                    : streamSortKeys(aggregation.subAggregations()));
+  private static Stream<String> streamOrderFields(
+      List<SortKey> keys, List<Aggregation> aggregations) {
+    return Stream.concat(
+        keys.stream()
+            .flatMap(
+                key ->
+                    key instanceof SortKey.Field field ? Stream.of(field.field()) : Stream.empty()),
+        aggregations.stream().flatMap(FallbackFields::streamOrderFields));
+  }
+
+  private static Stream<String> streamOrderFields(Aggregation aggregation) {
+    return Stream.concat(
+        aggregation instanceof Aggregation.Composite composite
+            ? composite.sources().stream().map(CompositeSource::field)
+            : Stream.empty(),
+        streamOrderFields(
+            aggregation instanceof Aggregation.TopHits topHits
+                ? topHits.options().sort()
+                : List.of(),
+            aggregation.subAggregations()));
   }
 
   private static Stream<String> streamFieldNames(List<Aggregation> aggregations) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 
@@ -70,6 +71,21 @@ public sealed interface SortValue extends Comparable<SortValue> {
    */
   private static int compareWithRounded(long value) {
     return Long.compare(value, (long) (double) value);
+  }
+
+  /**
+   * Returns a long in place of a float or double from 2^53 to 2^63. It has the value's shortest
+   * digits, which a client with only doubles also sends back.
+   */
+  default SortValue convertLargeToLong() {
+    if (this instanceof OfLong) {
+      return this;
+    }
+    double shown = this instanceof OfFloat single ? single.getShownValue() : toDouble();
+    if (Math.abs(shown) >= 0x1p53 && Math.abs(shown) < 0x1p63) {
+      return new OfLong(BigDecimal.valueOf(shown).longValueExact());
+    }
+    return Math.abs(shown) == 0x1p63 ? new OfLong((long) shown) : this;
   }
 
   /** Returns about how much memory the value holds. */

@@ -11,7 +11,6 @@ import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -158,17 +157,8 @@ public final class NumericSortColumn implements FieldSortColumn {
     };
   }
 
-  /** The long has the value's shortest digits, which a client with only doubles also sends back. */
   private SortValue convertLargeValue(SortValue value) {
-    if (!hasMixedTypes || value instanceof SortValue.OfLong) {
-      return value;
-    }
-    double shown =
-        value instanceof SortValue.OfFloat single ? single.getShownValue() : value.toDouble();
-    if (Math.abs(shown) >= 0x1p53 && Math.abs(shown) < 0x1p63) {
-      return new SortValue.OfLong(BigDecimal.valueOf(shown).longValueExact());
-    }
-    return Math.abs(shown) == 0x1p63 ? new SortValue.OfLong((long) shown) : value;
+    return hasMixedTypes ? value.convertLargeToLong() : value;
   }
 
   private final class ColumnReader implements FieldReader {
