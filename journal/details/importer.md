@@ -7,8 +7,9 @@ As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 A file is an array of objects, or one object after another (JSON Lines). Numbers keep their
 text. A syntax error stops the import at its line; the rows before it are stored.
 
-- In a new field that holds both `5` and `5.99`, `5` is sent as `5.0`, so that dynamic mapping does not
-  choose an integer type. In JSON and CSV, a note names a field that is already mapped as an integer
+- A new field that holds both `5` and `5.99` gets the mapping that the dynamic rules give a fraction. If that has only number types and no `copy_to`,
+  `5` is sent as `5.0`. Otherwise the importer adds the mapping and sends `5`. This holds for CSV too.
+  In JSON and CSV, a note names a field that is already mapped as an integer
   and receives fractions.
 - A new field with a fraction and an integer that a `double` would round is text.
 - A file such as `{"products": [...]}` is one row, and gets a note. Extract the array first, for

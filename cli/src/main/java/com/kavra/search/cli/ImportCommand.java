@@ -130,6 +130,11 @@ final class ImportCommand implements Callable<Integer> {
           "Skipped %d rows whose id has the same or a higher version%n",
           importer.getOutdatedCount());
     }
+    if (importer.getStoredOrOutdatedCount() > 0) {
+      output.printf(
+          "%d more rows were stored or skipped by a request with an unknown outcome; their ids now have the same or a higher version%n",
+          importer.getStoredOrOutdatedCount());
+    }
     if (importer.getReplacedCount() > 0) {
       output.printf(
           "%d of the stored rows replaced a document with the same id%n",

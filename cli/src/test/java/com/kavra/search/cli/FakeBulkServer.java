@@ -37,7 +37,7 @@ final class FakeBulkServer implements AutoCloseable {
   private final Map<String, Queue<Integer>> itemStatuses = new HashMap<>();
 
   private final Map<String, Long> versions = new HashMap<>();
-  private volatile boolean refusesMappingUpdates;
+  private volatile int mappingUpdateStatus = 200;
 
   FakeBulkServer() {
     try {
@@ -63,8 +63,8 @@ final class FakeBulkServer implements AutoCloseable {
             return;
           }
           if (exchange.getRequestMethod().equals("PUT")) {
-            if (refusesMappingUpdates) {
-              respond(exchange, 400, "{}");
+            if (mappingUpdateStatus != 200) {
+              respond(exchange, mappingUpdateStatus, "{}");
               return;
             }
             mappingUpdates.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
@@ -109,8 +109,8 @@ final class FakeBulkServer implements AutoCloseable {
     versions.put(id, version);
   }
 
-  void refuseMappingUpdates() {
-    refusesMappingUpdates = true;
+  void refuseMappingUpdates(int status) {
+    mappingUpdateStatus = status;
   }
 
   List<String> getMappingUpdates() {

@@ -3,6 +3,7 @@ package com.kavra.search.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,7 @@ final class ImportFailureTest extends ImportTestCase {
   @Test
   void storesOtherRowsIfTheIndexRefusesANewField() throws IOException {
     server.setMapping("{}");
-    server.refuseMappingUpdates();
+    server.refuseMappingUpdates(400);
     server.queueItemStatuses("2", 400);
 
     assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}\n{\"id\":2,\"v\":[42,\"XL\"]}"))).isOne();
@@ -73,6 +74,16 @@ final class ImportFailureTest extends ImportTestCase {
 
     assertThat(runImport(writeFile("a.jsonl", "{\"id\":1}"))).isZero();
     assertThat(server.getDocuments()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void versionConflictAfterAnUnknownOutcomeIsNotCountedAsSkipped() throws IOException {
+    server.queueItemStatuses("1", 500, 409, 500, 409, 409);
+    Path file = writeFile("a.csv", "id,version\n1,6\n1,7\n1,5\n");
+
+    assertThat(runImport(file, "--version-field=version")).isZero();
+    assertThat(messages.toString())
+        .contains("Skipped 1 rows", "2 more rows were stored or skipped");
   }
 
   @Test

@@ -75,6 +75,53 @@ final class ImportMappingTest extends ImportTestCase {
     assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"area\":\"7\"}");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "type":"geo_point"               | 52,13   | "52,13"
+          "type":"date","format":"yyyy.MM" | 2026.10 | "2026.10"
+          "type":"double"                  | 52,13   | 52.13
+          """)
+  void templateForEveryValueTypeDeclaresAColumn(String parameters, String cell, String expected)
+      throws IOException {
+    server.setMapping(
+        "{\"dynamic_templates\":[{\"t\":{\"match\":\"v\",\"mapping\":{" + parameters + "}}}]}");
+
+    assertThat(runImport(writeFile("a.csv", "id;v\n1;" + cell))).isZero();
+    assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"v\":" + expected + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*, 0", "double, 1"})
+  void fractionsWithAKeywordNeedAnAdminKeyOnlyIfWideningGivesAnotherMapping(
+      String valueType, int expectedExitCode) throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_mapping_type": "%s",
+          "mapping": {"type": "{dynamic_type}", "fields": {"raw": {"type": "keyword"}}}}}]}"""
+            .formatted(valueType));
+    server.refuseMappingUpdates(403);
+
+    assertThat(runImport(writeFile("a.csv", "id,v\n1,9\n2,9.5\n"))).isEqualTo(expectedExitCode);
+    assertThat(server.getDocuments().get("1"))
+        .isEqualTo(expectedExitCode == 0 ? "{\"id\":\"1\",\"v\":9}" : null);
+  }
+
+  @Test
+  void unmappedCopyTargetHoldsTheValuesOfEverySource() throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_mapping_type": "long", "mapping": {"type": "integer"}}}],
+         "properties": {"a": {"type": "long", "copy_to": "sizes"},
+                        "b": {"type": "double", "copy_to": "sizes"}}}""");
+
+    assertThat(runImport(writeFile("a.csv", "id,a,b\n1,9,\n2,,9.5\n"))).isZero();
+    assertThat(server.getMappingUpdates())
+        .containsExactly("{\"properties\":{\"sizes\":{\"type\":\"double\"}}}");
+  }
+
   @Test
   void keepsTheDateFormatOfATemplate() throws IOException {
     server.setMapping(
@@ -118,6 +165,7 @@ final class ImportMappingTest extends ImportTestCase {
       textBlock =
           """
           a.csv   | id,v/1,5.99/2,12345678.90                    | double
+          a.csv   | id,v/1,5.99/2,1E+25                          | double
           a.csv   | id,v/1,5.99/2,16777217                       | double
           a.jsonl | {"id":1,"v":5}/{"id":2,"v":12345678.90}      | double
           a.jsonl | {"id":1,"v":89014103211118510720}            | text

@@ -149,12 +149,14 @@ final class BulkSender {
       return true;
     }
     if (status == HttpURLConnection.HTTP_CONFLICT && item.hasVersion()) {
-      sink.countOutdatedRow();
+      sink.countOutdatedRow(item.equals(unconfirmedItemsById.get(item.id())));
       return false;
     }
     boolean isOutcomeUnknown = status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
     if (isOutcomeUnknown && item.id() != null) {
-      unconfirmedItemsById.putIfAbsent(item.id(), item);
+      // The write of an earlier row can replace a later row only if they have no versions.
+      unconfirmedItemsById.merge(
+          item.id(), item, (earlier, later) -> later.hasVersion() ? later : earlier);
       return true;
     }
     if (isOutcomeUnknown || unconfirmedItemsById.containsKey(item.id())) {

@@ -1,8 +1,10 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.collect.Maps;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.MappingOptions;
 import java.math.BigDecimal;
 import java.util.EnumMap;
@@ -21,13 +23,15 @@ import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.StringNode;
 
 /**
- * Gives one JSON type to all cells of a CSV column, so that dynamic mapping chooses a type that
- * holds every value. Every cell is passed to {@link #observeCell} before any is converted.
+ * Converts all cells of a CSV column to numbers, to booleans or to strings. Every cell is passed to
+ * {@link #observeCell} before any is converted.
  */
 final class CsvColumn {
   /** What the mapping or the options say about a column. */
   enum Declaration {
     STRING,
+    /** Only a column of booleans selects another mapping than a string does. */
+    STRING_UNLESS_BOOLEAN,
     NUMBER,
     BOOLEAN,
     NONE
@@ -40,7 +44,7 @@ final class CsvColumn {
       boolean mayBeEpochMillis,
       boolean isInRange,
       boolean isBoolean,
-      Set<DecimalSeparator> separators,
+      Map<DecimalSeparator, Boolean> isFractionBySeparator,
       boolean isUnsafeInteger,
       boolean fitsFloat) {}
 
@@ -88,12 +92,12 @@ final class CsvColumn {
 
   /** Narrows the column's type with a cell that is not empty. */
   void observeCell(String cell, String inputName, long lineNumber) {
-    if (declaration == Declaration.STRING) {
+    isBoolean &= isBooleanCell(cell);
+    if (declaration == Declaration.STRING || declaration == Declaration.STRING_UNLESS_BOOLEAN) {
       recordSample(cell, Map.of());
       return;
     }
     cellCount++;
-    isBoolean &= isBooleanCell(cell);
     Map<DecimalSeparator, BigDecimal> readings = new EnumMap<>(DecimalSeparator.class);
     for (DecimalSeparator separator : possibleSeparators) {
       BigDecimal number = separator.parseNumber(cell);
@@ -208,7 +212,11 @@ final class CsvColumn {
     if (number == null) {
       return StringNode.valueOf(cell);
     }
-    int minScale = hasFractions() && !Scalar.isUnsafeInteger(number) ? 1 : 0;
+    // Beside fractions, 1E+25 is a rounded quantity and not a code with 26 digits.
+    int minScale =
+        hasFractions() && number.scale() < 0 && LongWidening.isUnsafeInteger(number.toPlainString())
+            ? 1
+            : 0;
     BigDecimal scaled = number.setScale(Math.max(minScale, number.scale()));
     return scaled.scale() == 0
         ? BigIntegerNode.valueOf(scaled.toBigInteger())
@@ -216,7 +224,7 @@ final class CsvColumn {
   }
 
   /** Returns whether the column is numeric and some cell has decimal places. */
-  boolean hasFractions() {
+  private boolean hasFractions() {
     return isNumeric() && hasDecimalPlaces();
   }
 
@@ -234,7 +242,7 @@ final class CsvColumn {
             scalar.mayBeEpochMillis(),
             scalar.isInRangeOf(asString),
             isBooleanCell(cell),
-            readings.keySet(),
+            Map.copyOf(Maps.transformValues(readings, number -> number.scale() > 0)),
             readings.values().stream().anyMatch(Scalar::isUnsafeInteger),
             readings.values().stream().allMatch(ObservedField::fitsFloat)),
         cell);

@@ -16,9 +16,8 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.IntNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
@@ -209,20 +208,26 @@ final class CsvRowReader {
   }
 
   private static Declaration findDeclaration(IndexMapping mapping, String columnName) {
-    // A template for strings only, or for numbers only, leaves the choice to the cells.
-    FieldMapping forNumber = mapping.predictField(columnName, IntNode.valueOf(1));
-    if (forNumber == null) {
+    String path = ObjectMapping.trimName(columnName);
+    List<FieldMapping> forInteger = mapping.predictFields(path, IndexMapping.INTEGER_SAMPLE);
+    List<FieldMapping> forText = mapping.predictFields(path, IndexMapping.TEXT_SAMPLE);
+    if (forInteger.isEmpty() || forText.isEmpty()) {
       return Declaration.NONE;
     }
-    if (forNumber.type() == FieldType.BOOLEAN) {
+    if (ObservedField.isNumber(forInteger.getFirst())
+        && ObservedField.isNumber(forText.getFirst())) {
+      return Declaration.NUMBER;
+    }
+    // A template for one type of value leaves the choice to the cells.
+    if (!forText.equals(forInteger)
+        || !forText.equals(mapping.predictFields(path, IndexMapping.DOUBLE_SAMPLE))) {
+      return Declaration.NONE;
+    }
+    if (forText.getFirst().type() == FieldType.BOOLEAN) {
       return Declaration.BOOLEAN;
     }
-    if (!ObservedField.isNumber(forNumber)) {
-      return Declaration.STRING;
-    }
-    FieldMapping forString = mapping.predictField(columnName, StringNode.valueOf(""));
-    return forString != null && ObservedField.isNumber(forString)
-        ? Declaration.NUMBER
-        : Declaration.NONE;
+    return forText.equals(mapping.predictFields(path, BooleanNode.TRUE))
+        ? Declaration.STRING
+        : Declaration.STRING_UNLESS_BOOLEAN;
   }
 }

@@ -36,6 +36,7 @@ public final class Importer {
   private final LongAdder storedCount = new LongAdder();
   private final LongAdder replacedCount = new LongAdder();
   private final LongAdder outdatedCount = new LongAdder();
+  private final LongAdder storedOrOutdatedCount = new LongAdder();
   private final AtomicLong rejectedCount = new AtomicLong();
   private final AtomicLong unknownCount = new AtomicLong();
   private final List<BulkSender> senders;
@@ -88,6 +89,11 @@ public final class Importer {
 
   public long getOutdatedCount() {
     return outdatedCount.sum();
+  }
+
+  /** Returns the number of rows that had a version conflict after an unknown outcome. */
+  public long getStoredOrOutdatedCount() {
+    return storedOrOutdatedCount.sum();
   }
 
   public long getRejectedCount() {
@@ -219,8 +225,8 @@ public final class Importer {
     }
 
     @Override
-    public void countOutdatedRow() {
-      outdatedCount.increment();
+    public void countOutdatedRow(boolean isResent) {
+      (isResent ? storedOrOutdatedCount : outdatedCount).increment();
     }
 
     @Override

@@ -17,14 +17,17 @@ import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
+import com.kavra.search.model.mapping.MappingOptions;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.model.mapping.MappingRenderer;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -33,7 +36,8 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   /** A cluster that is not finalized infers the narrowest types, which must hold the values too. */
   static final FeatureVersion INFERENCE_VERSION = FeatureVersion.V3;
 
-  private static final JsonNode TEXT_SAMPLE = StringNode.valueOf("text");
+  static final JsonNode TEXT_SAMPLE = StringNode.valueOf("text");
+  static final JsonNode INTEGER_SAMPLE = IntNode.valueOf(1);
 
   /** A float cannot hold this fraction. */
   static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
@@ -53,23 +57,34 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   }
 
   /**
-   * Returns the field at the dotted {@code path} once {@code value} is stored, or null for none.
+   * Returns the field that {@code value} selects for the dotted {@code path}, followed by its
+   * sub-fields, or none. The field may refuse {@code value}.
    */
+  List<FieldMapping> predictFields(String path, JsonNode value) {
+    return predictMapping(path, value).findFieldsAt(path);
+  }
+
+  /** Returns the first of {@link #predictFields}, or null for none. */
   @Nullable FieldMapping predictField(String path, JsonNode value) {
     return predictMapping(path, value).findField(path);
   }
 
+  /** Returns whether an integer and a fraction at {@code path} match the same dynamic template. */
+  boolean hasOneNumberTemplate(String path) {
+    MappingOptions options = mapping.getOptions();
+    return Objects.equals(
+        options.findTemplate(path, FieldType.LONG), options.findTemplate(path, FieldType.DOUBLE));
+  }
+
   /**
-   * Maps {@code path} as the index's dynamic rules map a value of {@code type}, text or double, and
-   * creates the index if that is missing. Returns false if they refuse or ignore such a value or
-   * give it {@code inferredType} too, or if the index refuses the field.
+   * Maps {@code path} as the index's dynamic rules map {@code sample}, and creates the index if
+   * that is missing. Returns false if the index refuses the field.
+   *
+   * @param isOptional whether to return false, instead of throwing, if the key lacks the permission
    */
-  boolean tryAddField(String path, FieldType inferredType, FieldType type, RowSink sink) {
-    Mapping extended = predictMapping(path, type == FieldType.TEXT ? TEXT_SAMPLE : DOUBLE_SAMPLE);
-    FieldMapping added = extended.findField(path);
-    if (added == null || added.type() == inferredType) {
-      return false;
-    }
+  boolean tryAddField(String path, JsonNode sample, boolean isOptional, RowSink sink) {
+    Mapping extended = predictMapping(path, sample);
+    FieldType type = Objects.requireNonNull(extended.findField(path)).type();
     MappingBuilder update = new MappingBuilder(Mapping.EMPTY);
     extended.getObjects().stream()
         .filter(
@@ -88,6 +103,9 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
                   ? client.put(indexPath, "{\"mappings\":" + body + "}")
                   : updated;
             });
+    if (isOptional && response.status() == 403) {
+      return false;
+    }
     try {
       response.requireSuccess();
     } catch (ErrorResponseException e) {
@@ -151,13 +169,14 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
 
   private Mapping predictMapping(String path, JsonNode value) {
     JsonNode document = value;
-    for (String name : Splitter.on('.').splitToList(ObjectMapping.trimName(path)).reversed()) {
+    for (String name : Splitter.on('.').splitToList(path).reversed()) {
       document = Json.MAPPER.createObjectNode().set(name, document);
     }
     try {
-      MappingBuilder.validatePath(ObjectMapping.trimName(path));
-      return new InferenceContext(Integer.MAX_VALUE, INFERENCE_VERSION)
-          .extendMapping(mapping, Json.MAPPER.writeValueAsBytes(document));
+      MappingBuilder.validatePath(path);
+      // INFERENCE_VERSION would refuse a template with a newer type or parameter.
+      return new InferenceContext(Integer.MAX_VALUE, FeatureVersion.LATEST)
+          .extendMappingToField(mapping, Json.MAPPER.writeValueAsBytes(document), path);
     } catch (KavraException _) {
       // The server refuses the row, and names the cause.
       return mapping;

@@ -1,5 +1,11 @@
 package com.kavra.search.cli.importer;
 
+import static com.kavra.search.cli.importer.IndexMapping.DOUBLE_SAMPLE;
+import static com.kavra.search.cli.importer.IndexMapping.INTEGER_SAMPLE;
+import static com.kavra.search.cli.importer.IndexMapping.TEXT_SAMPLE;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.ObjectMapping;
@@ -8,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -41,24 +48,40 @@ final class NewFields {
     mapping.createIndexForFields(fieldsByPath.keySet(), sink);
     fractionalPaths.clear();
     undecidedPaths.clear();
+    Map<String, ObservedField> copiesByPath = new LinkedHashMap<>();
+    Multimap<String, String> sourcePathsByTarget = HashMultimap.create();
     fieldsByPath.forEach(
         (path, field) -> {
-          if (mapping.mapping().findField(path) != null) {
+          FieldMapping resolved = resolveField(mapping, path, field, inputName, sink);
+          if (resolved == null) {
             return;
           }
-          String parentPath = ObjectMapping.getParentPath(path);
-          if (fieldsByPath.containsKey(parentPath)) {
-            undecidedPaths.addAll(List.of(path, parentPath));
+          for (String target : resolved.options().getCopyTargets()) {
+            if (mapping.mapping().findField(target) == null && !fieldsByPath.containsKey(target)) {
+              sourcePathsByTarget.put(target, path);
+              for (JsonNode value : field.listCopiedSamples(resolved)) {
+                copiesByPath
+                    .computeIfAbsent(target, _ -> new ObservedField(mapping, target, value))
+                    .observeValue(value);
+              }
+            }
           }
-          if (field.isMixed()) {
-            resolveMixedField(mapping, path, field, inputName, sink);
+        });
+    copiesByPath.forEach(
+        (target, copy) -> {
+          if (copy.isMixed()) {
+            var _ = resolveMixedField(mapping, target, copy, inputName, sink);
+          }
+          if (undecidedPaths.remove(target)) {
+            undecidedPaths.addAll(sourcePathsByTarget.get(target));
           }
         });
   }
 
   /**
-   * Rewrites 5 as 5.0 where dynamic mapping would choose an integer type that cannot hold a later
-   * 5.99. Returns whether {@code document} decides a type, and must be stored before later ones.
+   * Rewrites 5 as 5.0 where an integer would select another mapping than a later 5.99, and where
+   * both are indexed alike. Returns whether {@code document} decides a type, and must be stored
+   * before later ones.
    */
   boolean convertDocument(ObjectNode document) {
     int undecidedCount = undecidedPaths.size();
@@ -79,24 +102,106 @@ final class NewFields {
     return undecidedPaths.size() < undecidedCount;
   }
 
-  private void resolveMixedField(
+  /** Returns the mapping that {@code path} has or gets. It may be null if no template applies. */
+  private @Nullable FieldMapping resolveField(
       IndexMapping mapping, String path, ObservedField field, String inputName, RowSink sink) {
-    FieldMapping predicted = mapping.predictField(path, field.getSampleValue());
-    if (predicted == null) {
-      return;
+    FieldMapping existing = mapping.mapping().findField(path);
+    if (existing != null) {
+      return existing;
     }
+    String parentPath = ObjectMapping.getParentPath(path);
+    if (fieldsByPath.containsKey(parentPath)) {
+      undecidedPaths.addAll(List.of(path, parentPath));
+    }
+    if (field.isMixed()) {
+      return resolveMixedField(mapping, path, field, inputName, sink);
+    }
+    return mapping.mapping().getOptions().findTemplate(path, field.getInferredType()) == null
+        ? null
+        : mapping.predictField(path, field.getSampleValue());
+  }
+
+  /**
+   * Selects the mapping that one request with all the values would, or a wider one if that cannot
+   * hold them. Returns it, or null if the dynamic rules add no field.
+   */
+  private @Nullable FieldMapping resolveMixedField(
+      IndexMapping mapping, String path, ObservedField field, String inputName, RowSink sink) {
+    List<FieldMapping> forFirstValue = mapping.predictFields(path, field.getSampleValue());
+    List<FieldMapping> forFraction =
+        field.infersFromFraction() ? mapping.predictFields(path, DOUBLE_SAMPLE) : List.of();
+    List<FieldMapping> selected = forFraction.isEmpty() ? forFirstValue : forFraction;
+    if (selected.isEmpty()) {
+      return null;
+    }
+    FieldType requiredType = findRequiredType(field, selected.getFirst());
+    if (requiredType != null) {
+      JsonNode sample = requiredType == FieldType.TEXT ? TEXT_SAMPLE : DOUBLE_SAMPLE;
+      List<FieldMapping> wider = mapping.predictFields(path, sample);
+      if (isWider(wider, requiredType, forFirstValue)
+          && mapping.tryAddField(path, sample, /* isOptional= */ false, sink)) {
+        sink.printNote(
+            "%s: not every value of [%s] fits the type %s of the first, so it is mapped as %s"
+                .formatted(inputName, path, field.getInferredType(), wider.getFirst().type()));
+        return wider.getFirst();
+      }
+    }
+    if (forFraction.isEmpty()
+        || forFraction.equals(mapping.predictFields(path, INTEGER_SAMPLE))
+        || !tryMapAsFraction(mapping, path, field, forFraction, sink)) {
+      undecidedPaths.add(path);
+    }
+    return selected.getFirst();
+  }
+
+  /** Returns a type that holds every value of {@code field}, or null to keep {@code selected}. */
+  private static @Nullable FieldType findRequiredType(ObservedField field, FieldMapping selected) {
     FieldType requiredType = field.findRequiredType();
-    if (requiredType != null
-        && predicted.type() == field.getInferredType()
-        && mapping.tryAddField(path, predicted.type(), requiredType, sink)) {
-      sink.printNote(
-          "%s: not every value of [%s] fits the type %s of the first, so it is mapped as %s"
-              .formatted(inputName, path, predicted.type(), requiredType));
-      return;
+    boolean hasInferredKind =
+        selected.type() == field.getInferredType()
+            || (ObservedField.isNumber(selected) && field.startsWithNumber());
+    return !hasInferredKind
+            || (requiredType == FieldType.TEXT && selected.options().ignoresMalformed())
+        ? null
+        : requiredType;
+  }
+
+  private static boolean isWider(
+      List<FieldMapping> fields, FieldType requiredType, List<FieldMapping> forFirstValue) {
+    if (fields.isEmpty()) {
+      return false;
     }
-    undecidedPaths.add(path);
-    if (field.hasFractions() && predicted.options().isInferred()) {
+    if (requiredType == FieldType.TEXT) {
+      return Set.of(FieldType.TEXT, FieldType.KEYWORD).contains(fields.getFirst().type());
+    }
+    // Under INFERENCE_VERSION, the first value may give a float in place of an inferred double.
+    return !fields.equals(forFirstValue)
+        || fields.stream().anyMatch(field -> field.options().isInferred());
+  }
+
+  /**
+   * Gives {@code path} the mapping {@code forFraction}. Returns false if that still depends on
+   * which row is stored first.
+   */
+  private boolean tryMapAsFraction(
+      IndexMapping mapping,
+      String path,
+      ObservedField field,
+      List<FieldMapping> forFraction,
+      RowSink sink) {
+    // Rewriting needs no admin key, but a string sub-field or a copy would index the added ".0".
+    if (fieldsByPath.containsKey(path)
+        && forFraction.stream()
+            .allMatch(
+                mapped ->
+                    ObservedField.isNumber(mapped)
+                        && mapped.options().getCopyTargets().isEmpty())) {
       fractionalPaths.add(path);
+      return field.hasOnlyNumberTokens();
     }
+    // The cluster reaches the same mapping from a first fraction, or by widening an inferred long.
+    boolean isOptional =
+        field.getInferredType() != FieldType.LONG || mapping.hasOneNumberTemplate(path);
+    return mapping.tryAddField(path, DOUBLE_SAMPLE, isOptional, sink);
   }
 }

@@ -7,11 +7,13 @@ import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.MappingOptions;
 import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.IntNode;
 import tools.jackson.databind.node.StringNode;
 
 /** What the values of one field have in common. Dynamic mapping goes by the first of them. */
@@ -26,7 +28,11 @@ final class ObservedField {
   /** The field of the first value, if a template gives it a date format of its own. */
   private final @Nullable FieldMapping templateDateField;
 
+  /** The first value of each inferred type. */
+  private final Map<FieldType, JsonNode> samplesByType = new LinkedHashMap<>();
+
   private boolean isMixed;
+  private boolean hasOnlyNumberTokens = true;
   private boolean hasFractions;
   private boolean hasOverflow;
   private boolean hasUnsafeIntegers;
@@ -59,6 +65,10 @@ final class ObservedField {
   void observeValue(JsonNode value) {
     Scalar scalar = Scalar.fromNode(value);
     FieldMapping inferredField = scalar.inferField(options);
+    samplesByType.putIfAbsent(
+        inferredField.type(),
+        inferredField.type() == FieldType.TEXT ? IndexMapping.TEXT_SAMPLE : value);
+    hasOnlyNumberTokens &= scalar.token().isNumeric();
     hasOverflow = hasOverflow || !scalar.isInRangeOf(inferredField);
     isMixed |= hasOverflow || !inferredField.equals(firstField);
     hasFractions |= scalar.token() == JsonToken.VALUE_NUMBER_FLOAT;
@@ -88,7 +98,9 @@ final class ObservedField {
     if (Scalar.fromNode(firstValue).isInRangeOf(firstField)) {
       return firstValue;
     }
-    return firstField.type() == FieldType.LONG ? IntNode.valueOf(0) : IndexMapping.DOUBLE_SAMPLE;
+    return firstField.type() == FieldType.LONG
+        ? IndexMapping.INTEGER_SAMPLE
+        : IndexMapping.DOUBLE_SAMPLE;
   }
 
   /** Returns whether the field's type depends on which value arrives first. */
@@ -96,8 +108,31 @@ final class ObservedField {
     return isMixed;
   }
 
-  boolean hasFractions() {
-    return hasFractions;
+  /**
+   * Returns the first value of each inferred type, in order, except text for which {@code source}
+   * rejects the row.
+   */
+  List<JsonNode> listCopiedSamples(FieldMapping source) {
+    boolean rejectsText = source.type().isNumeric() && !source.options().ignoresMalformed();
+    return samplesByType.entrySet().stream()
+        .filter(sample -> !rejectsText || sample.getKey() != FieldType.TEXT)
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns whether one request with all the values would infer the field from a fraction. */
+  boolean infersFromFraction() {
+    return isNumber(firstField)
+        && (samplesByType.containsKey(FieldType.FLOAT)
+            || samplesByType.containsKey(FieldType.DOUBLE));
+  }
+
+  boolean startsWithNumber() {
+    return isNumber(firstField);
+  }
+
+  boolean hasOnlyNumberTokens() {
+    return hasOnlyNumberTokens;
   }
 
   /** Returns a type that holds every value, or null if the inferred one does. */

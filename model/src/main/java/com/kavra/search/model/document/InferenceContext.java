@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * What the documents that add fields in one change of a mapping share. Not thread-safe.
@@ -72,7 +73,15 @@ public final class InferenceContext {
 
   /** Returns {@code mapping} with the fields that {@code json} adds, or throws a 400. */
   public Mapping extendMapping(Mapping mapping, byte[] json) {
-    return extendMapping(mapping, json, 0);
+    return extendMapping(mapping, json, _ -> false, 0);
+  }
+
+  /**
+   * Like {@link #extendMapping(Mapping, byte[])}, but stops once the field {@code path} is mapped.
+   * So it neither validates the value of that field nor adds its {@code copy_to} targets.
+   */
+  public Mapping extendMappingToField(Mapping mapping, byte[] json, String path) {
+    return extendMapping(mapping, json, extended -> extended.findField(path) != null, 0);
   }
 
   /** Returns {@code mapping} with the result of {@link #inferStoredFields}, or throws a 400. */
@@ -115,7 +124,11 @@ public final class InferenceContext {
     }
   }
 
-  private Mapping extendMapping(Mapping mapping, byte[] json, int roundCount) {
+  private Mapping extendMapping(
+      Mapping mapping, byte[] json, Predicate<Mapping> isComplete, int roundCount) {
+    if (isComplete.test(mapping)) {
+      return mapping;
+    }
     Mapping update = DocumentParser.parse(mapping, json, this).dynamicUpdate();
     if (update == null) {
       return mapping;
@@ -127,7 +140,7 @@ public final class InferenceContext {
     }
     // A value can contradict the type that an earlier one chose, and a template can add an object
     // or a copy_to whose content is still unmapped.
-    return extendMapping(extended, json, roundCount + 1);
+    return extendMapping(extended, json, isComplete, roundCount + 1);
   }
 
   FeatureVersion getVersion() {
