@@ -9,6 +9,8 @@ The request timed out after 2 s and was repeated, while the receiver kept the ea
 
 **Fix.** `RecoveryPositionRequests` keeps a request for 10 minutes, gives a late answer to the next call, and repeats the request only after 10, 20, 40 s and so on. No message changed, so it also helps beside nodes of 0.4.0.
 
+The tester's case then had a leader for every shard after 42 s, on three busy cores.
+
 **Cost.** The logs are still read for each peer. A request that is lost without a failure of its connection is repeated only after 10 s, or after as long as the voter has been silent.
 
 **Test.** `SlowLogPositionScenarioTest`, whose four cases failed before the fix.

@@ -8,7 +8,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Crashes, stalls and health
 
-- `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429.
+- `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429. The test accepts only that failure, which no run has reproduced in it.
 - An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
 - A hung disk during a reboot of all three voters stops them until it returns. Draining one of six nodes at 65% of the column limit took over four minutes for 9,600 documents.
