@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -281,6 +282,27 @@ final class ImportMappingTest extends ImportTestCase {
     runImport(writeFile("a.csv", "id,used\n1,TRUE\n2,#N/A\n"));
 
     assertThat(server.getDocuments()).containsEntry("1", "{\"id\":\"1\",\"used\":true}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv   | id,n,v/a,5,7/b,5.5,XL
+          a.csv   | id,n,v/a,5,7/b,,XL
+          a.csv   | id,n,v/a,5,7/b,-1,XL
+          a.csv   | id,n,v/a,5,7/b,latest,7.5
+          a.jsonl | {"id":"a","n":5,"v":7}/{"id":"b","n":5.5,"v":"XL"}
+          a.jsonl | {"id":"a","n":5,"v":7}/{"id":"b","v":7.5}
+          """)
+  void rowWithoutAValidVersionAffectsNoOtherRow(String fileName, String lines) throws IOException {
+    server.setMapping("{}");
+
+    assertThat(runImport(writeFile(fileName, lines.replace('/', '\n')), "--version-field=n"))
+        .isOne();
+    assertThat(server.getMappingUpdates()).isEmpty();
+    assertThat(server.getDocuments()).isEqualTo(Map.of("a", "{\"id\":\"a\",\"n\":5,\"v\":7}"));
   }
 
   @Test

@@ -8,16 +8,20 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
@@ -32,6 +36,9 @@ final class CsvRowReader {
 
   /** -1 without {@code --id-field}. */
   private final int idColumnIndex;
+
+  /** -1 if no column is the {@code --version-field}. */
+  private final int versionColumnIndex;
 
   private final List<Supplier<CsvColumn>> columnFactories = new ArrayList<>();
   private List<CsvColumn> columns;
@@ -50,6 +57,8 @@ final class CsvRowReader {
               .formatted(getLocation(table.header()), options.idField(), names));
     }
     idColumnIndex = options.idField() == null ? -1 : names.indexOf(options.idField());
+    versionColumnIndex =
+        options.versionField() == null ? -1 : names.indexOf(options.versionField());
     for (String name : names) {
       if (!name.isEmpty() && names.indexOf(name) != names.lastIndexOf(name)) {
         throw new CommandException(
@@ -131,7 +140,7 @@ final class CsvRowReader {
       columns = createColumns();
     }
     minCellCount = Math.min(minCellCount, line.cellCount());
-    if (hasExtraCells(line) || lacksId(line) || hasUnnamedValue(line)) {
+    if (hasExtraCells(line) || lacksId(line) || lacksVersion(line) || hasUnnamedValue(line)) {
       return;
     }
     for (int i = 0; i < line.cells().size(); i++) {
@@ -182,6 +191,22 @@ final class CsvRowReader {
   private boolean lacksId(Line line) {
     return idColumnIndex >= 0
         && (idColumnIndex >= line.cells().size() || line.cells().get(idColumnIndex).isEmpty());
+  }
+
+  /** Returns whether the version cell is invalid under every decimal separator. */
+  private boolean lacksVersion(Line line) {
+    if (versionColumnIndex < 0) {
+      return false;
+    }
+    String cell =
+        versionColumnIndex < line.cells().size() ? line.cells().get(versionColumnIndex) : "";
+    return Stream.concat(
+            Stream.of(cell),
+            Stream.of(DecimalSeparator.values())
+                .map(separator -> separator.parseNumber(cell))
+                .filter(Objects::nonNull)
+                .map(BigDecimal::toPlainString))
+        .allMatch(text -> Row.parseVersion(StringNode.valueOf(text)) == null);
   }
 
   private boolean hasUnnamedValue(Line line) {

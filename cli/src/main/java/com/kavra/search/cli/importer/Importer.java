@@ -2,7 +2,6 @@ package com.kavra.search.cli.importer;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
-import com.google.common.primitives.Longs;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.ImportOptions.Format;
 import com.kavra.search.client.RestClient;
@@ -129,7 +128,7 @@ public final class Importer {
           }
         };
     return switch (format) {
-      case JSON -> JsonRowReader.scanInput(input, options.idField(), observer, sink);
+      case JSON -> JsonRowReader.scanInput(input, options, observer, sink);
       case CSV -> CsvRowReader.scanInput(input, options, mapping, observer, sink);
     };
   }
@@ -189,9 +188,8 @@ public final class Importer {
         return;
       }
       JsonNode value = extractField(row, versionField);
-      Long version =
-          value != null && Row.isValidId(value) ? Longs.tryParse(value.asString()) : null;
-      if (version == null || version < 0) {
+      Long version = Row.parseVersion(value);
+      if (version == null) {
         rejectRow(
             row.getLocation(),
             "--version-field [%s] must be an integer from 0 to 2^63 - 1, got [%s]"

@@ -8,7 +8,6 @@ import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -42,13 +41,13 @@ final class JsonRowReader {
   /** Makes the first pass over {@code input}. */
   static RowReader scanInput(
       Input input,
-      @Nullable String idField,
+      ImportOptions options,
       BiConsumer<String, JsonNode> valueObserver,
       RowSink sink) {
     JsonRowReader reader = new JsonRowReader(input, sink);
     try {
       reader.forEachValue(
-          _ -> {}, (value, _) -> reader.observeValue(value, idField, valueObserver));
+          _ -> {}, (value, _) -> reader.observeValue(value, options, valueObserver));
     } catch (CommandException | IOException _) {
       // The second pass stores the rows before this error, and then reports it.
     }
@@ -56,10 +55,13 @@ final class JsonRowReader {
   }
 
   private void observeValue(
-      JsonNode value, @Nullable String idField, BiConsumer<String, JsonNode> valueObserver) {
+      JsonNode value, ImportOptions options, BiConsumer<String, JsonNode> valueObserver) {
     valueCount++;
+    String idField = options.idField();
+    String versionField = options.versionField();
     if (value instanceof ObjectNode document
-        && (idField == null || Row.isValidId(document.path(idField)))) {
+        && (idField == null || Row.isValidId(document.path(idField)))
+        && (versionField == null || Row.parseVersion(document.get(versionField)) != null)) {
       ScalarVisitor.visitDocument(
           document,
           (path, scalar) -> {

@@ -1,5 +1,7 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.primitives.Longs;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,5 +18,11 @@ record Row(String inputName, long lineNumber, ObjectNode document) {
 
   String getLocation() {
     return formatLocation(inputName, lineNumber);
+  }
+
+  /** Returns {@code value} as an external version, or null if it is not one. */
+  static @Nullable Long parseVersion(@Nullable JsonNode value) {
+    Long version = value != null && isValidId(value) ? Longs.tryParse(value.asString()) : null;
+    return version == null || version < 0 ? null : version;
   }
 }
