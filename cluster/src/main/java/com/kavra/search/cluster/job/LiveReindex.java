@@ -69,6 +69,7 @@ final class LiveReindex {
   private final JobIndex destination;
   private final SourceReader reader;
   private final JobWriter writer;
+  private final SourceComparison firstComparison;
   private SourceComparison finalComparison;
   private long lastRoundEndNanos;
 
@@ -90,6 +91,7 @@ final class LiveReindex {
     destination = requireNonNull(attempt.plan.destination());
     reader = new SourceReader(attempt, source);
     writer = new JobWriter(attempt, destination);
+    firstComparison = new SourceComparison(attempt, source);
     finalComparison = new SourceComparison(attempt, source);
     lastRoundEndNanos = attempt.getNanos();
     earliestCutoverNanos =
@@ -125,9 +127,12 @@ final class LiveReindex {
       // Clients could write to the destination until the registration. The job has not written yet.
       return countDocuments(destination)
           .thenAccept(count -> JobResolver.checkEmpty(destination, count))
-          .thenCompose(_ -> awaitComparison(new SourceComparison(attempt, source), () -> false))
           .thenCompose(_ -> copyChanges())
           .thenCompose(_ -> attempt.storeCheckpoint());
+    }
+    if (attempt.cursor.equals(JobCursor.START) && !firstComparison.isComplete()) {
+      // The positions are stored first, so that the task copies the deletes of this time.
+      return awaitComparison(firstComparison, () -> false);
     }
     LiveStage stage = LiveStage.fromCursor(attempt.cursor);
     if (stage != LiveStage.FOLLOWING) {

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.job.JobService;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.engine.DocumentState;
+import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobAction;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,33 +56,99 @@ final class LiveReindexScenarioTest {
         .containsExactly(deletesSource ? 200 : 403);
   }
 
-  /** Two replicas seldom return the same state of such a document. */
+  /** The two replicas that the task reads never return the same state of the document. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void documentThatChangesBetweenAllReadsIsCopied(boolean isDeletedInTurn) {
-    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
-    shop.createIndex("source", /* shardCount= */ 1, /* replicaCount= */ 2, ALIAS);
-    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
-    ShopFixture.writeAll(shop.client, ALIAS, 0);
-    shop.simulator.runFor(Duration.ofSeconds(3));
-    shop.simulator.waitFor(
-        shop.startLiveReindex("destination", /* deletesSource= */ false, JobState.UNTHROTTLED));
+    ShopFixture shop = startShopWithClientOutsideSource();
+    Predicate<SimulatedNetwork.Message> isRead =
+        message -> message.typeName().equals("document.get");
+    Hold reads = shop.cluster.getNetwork().holdMessages(isRead);
+    long jobId =
+        shop.simulator
+            .waitFor(shop.startLiveReindex("destination", /* deletesSource= */ false, 10))
+            .id();
+    BooleanSupplier isCopying =
+        () -> {
+          Job job = shop.cluster.getNewestMap().findJob(jobId);
+          return job.isActive()
+              && LiveStage.fromCursor(job.state().progress().cursor()) == LiveStage.COPYING;
+        };
 
-    long value = 0;
-    while (shop.cluster.getNewestMap().getJobs().stream()
-        .anyMatch(job -> job.isActive() && job.state().cutover() == JobState.Cutover.NOT_STARTED)) {
-      assertThat(++value).isLessThan(100_000);
-      var _ =
-          shop.client.startBulk(
-              isDeletedInTurn && value % 2 == 0
-                  ? NodeClient.createDeleteRequest("source", "id-0")
-                  : ShopFixture.createWrite("source", 0, value));
-      shop.simulator.runFor(Duration.ofNanos(500_000));
+    for (long value = 1; isCopying.getAsBoolean(); value++) {
+      Hold heldReads = reads;
+      shop.simulator.waitUntil(() -> heldReads.getHeldCount() > 0 || !isCopying.getAsBoolean());
+      assertThat(
+              shop.client.executeBulk(
+                  isDeletedInTurn && value % 2 == 0
+                      ? NodeClient.createDeleteRequest(ALIAS, "id-0")
+                      : ShopFixture.createWrite(ALIAS, 0, value)))
+          .containsExactly(200);
+      heldReads.release();
+      reads = shop.cluster.getNetwork().holdMessages(isRead);
     }
+    reads.release();
     shop.waitUntilTasksEnd();
 
     assertThat(shop.client.getIndex(ALIAS).name()).isEqualTo("destination");
     assertThat(shop.readValues(ALIAS)).isEqualTo(shop.readValues("source"));
+  }
+
+  /** The first comparison waits for a copy that is down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletionDuringTheFirstComparisonLeavesATombstone(boolean losesTaskNode) {
+    ShopFixture shop = startShopWithClientOutsideSource();
+    SimulatedNode taskNode = shop.client.node();
+    List<SimulatedNode> otherNodes =
+        shop.cluster.getNodes().stream().filter(node -> !node.equals(taskNode)).toList();
+    otherNodes.getFirst().crash();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    shop.simulator.waitFor(
+        shop.startLiveReindex("destination", /* deletesSource= */ false, JobState.UNTHROTTLED));
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(shop.readValues("destination")).isEmpty();
+
+    assertThat(shop.client.executeBulk(NodeClient.createDeleteRequest(ALIAS, "id-0")))
+        .containsExactly(200);
+    if (losesTaskNode) {
+      taskNode.restart();
+    }
+    otherNodes.getFirst().ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(30));
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.client.getIndex(ALIAS).name()).isEqualTo("destination");
+    IndexMetadata destination = shop.client.getIndex("destination");
+    ShardId shard = shop.cluster.getNewestMap().getShards(destination.id()).getFirst().id();
+    assertThat(
+            shop.cluster
+                .findLeader(shard)
+                .orElseThrow()
+                .findReplica(shard)
+                .getStateMachine()
+                .getEngine()
+                .getDocumentState(new PartitionId(0, destination.computeSlot("id-0")), "id-0"))
+        .isNotNull()
+        .matches(DocumentState::isTombstone);
+  }
+
+  private static ShopFixture startShopWithClientOutsideSource() {
+    ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 4);
+    shop.createIndex("source", /* shardCount= */ 1, /* replicaCount= */ 2, ALIAS);
+    shop.createIndex("destination", /* shardCount= */ 1, /* replicaCount= */ 2);
+    ShopFixture.writeAll(shop.client, ALIAS, 0);
+    shop.cluster.waitUntilSettled();
+    ShardId source =
+        shop.cluster.getNewestMap().getShards(shop.client.getIndex("source").id()).getFirst().id();
+    shop.client =
+        new NodeClient(
+            shop.cluster,
+            shop.cluster.getNodes().stream()
+                .filter(node -> node.findReplica(source) == null)
+                .findFirst()
+                .orElseThrow());
+    return shop;
   }
 
   @ParameterizedTest
