@@ -34,7 +34,7 @@ final class BacklogPacer {
             Math.min(writeCount * NANOS_PER_WRITE, MAX_DELAY_NANOS));
     for (WriteGroup group : groups) {
       writeCount += group.writes().size();
-      if (group.bulk().isExpired(nowNanos + 2 * MAX_DELAY_NANOS)) {
+      if (group.bulk().computeRemainingTime(nowNanos).toNanos() <= 2 * MAX_DELAY_NANOS) {
         delayNanos = 0;
       }
     }

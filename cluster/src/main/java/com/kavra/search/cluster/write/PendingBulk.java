@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +50,16 @@ final class PendingBulk {
   /** The number of mapping changes that a request takes before it does work to avoid more. */
   static final int PARTIAL_CHANGE_THRESHOLD = 16;
 
+  /**
+   * A request ends this long after its start if its client has disconnected. That client may have
+   * sent it to another node, and later writes after it, which a late attempt would overwrite.
+   */
+  private static final long DISCONNECTED_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
   private final Duration timeout;
+  private final BooleanSupplier isDisconnected;
   private final Context context;
 
   /** Null unless a write of the request returns its source. */
@@ -79,10 +87,12 @@ final class PendingBulk {
       List<PendingWrite> writes,
       long deadlineNanos,
       Duration timeout,
+      BooleanSupplier isDisconnected,
       Context context,
       @Nullable ReturnedSourceAccount sourceAccount) {
     this.sourceAccount = sourceAccount;
     this.timeout = timeout;
+    this.isDisconnected = isDisconnected;
     this.writes = writes;
     this.deadlineNanos = deadlineNanos;
     this.context = context;
@@ -97,7 +107,13 @@ final class PendingBulk {
   }
 
   boolean isExpired(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0;
+    return nowNanos - deadlineNanos >= 0
+        || (nowNanos - getStartNanos() >= DISCONNECTED_TIMEOUT_NANOS
+            && isDisconnected.getAsBoolean());
+  }
+
+  private long getStartNanos() {
+    return deadlineNanos - timeout.toNanos();
   }
 
   Duration computeRemainingTime(long nowNanos) {
@@ -177,7 +193,7 @@ final class PendingBulk {
   /** Hands over the next writes that validation has not failed, or completes the result. */
   void startNextChunk() {
     if (isPaced) {
-      long endNanos = deadlineNanos - timeout.toNanos() + BatchPacer.computePacingNanos(timeout);
+      long endNanos = getStartNanos() + BatchPacer.computePacingNanos(timeout);
       context.pacer().addRequest(new BatchPacer.Request(unsentBytes, endNanos, this::sendChunk));
     } else {
       sendChunk(Long.MAX_VALUE);
@@ -301,7 +317,8 @@ final class PendingBulk {
    */
   CompletableFuture<Void> executeNested(List<PendingWrite> nestedWrites) {
     PendingBulk nested =
-        new PendingBulk(nestedWrites, deadlineNanos, timeout, context, sourceAccount);
+        new PendingBulk(
+            nestedWrites, deadlineNanos, timeout, isDisconnected, context, sourceAccount);
     nested.copyPartialChanges(this);
     nested.startNextChunk();
     return nested.result.thenRun(

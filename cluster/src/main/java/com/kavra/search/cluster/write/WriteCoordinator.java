@@ -24,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
@@ -131,23 +132,33 @@ public final class WriteCoordinator {
    */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout) {
-    return write(requests, timeout, IndexScope.ALL);
+    return write(requests, timeout, /* isBatchWork= */ false);
   }
 
-  /** A write gets 403 if its name resolves to an index outside {@code indexScope}. */
+  /**
+   * A write gets 403 if its name resolves to an index outside {@code indexScope}. The timeout is at
+   * most 2 s once {@code isDisconnected}, which any thread may call, returns true.
+   */
   public CompletableFuture<List<WriteOutcome>> write(
-      List<WriteRequest> requests, Duration timeout, IndexScope indexScope) {
-    return write(requests, timeout, indexScope, /* isBatchWork= */ false);
+      List<WriteRequest> requests,
+      Duration timeout,
+      IndexScope indexScope,
+      BooleanSupplier isDisconnected) {
+    return write(requests, timeout, indexScope, isDisconnected, /* isBatchWork= */ false);
   }
 
   /** With {@code isBatchWork}, even a small request is admitted and paced as a batch write. */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout, boolean isBatchWork) {
-    return write(requests, timeout, IndexScope.ALL, isBatchWork);
+    return write(requests, timeout, IndexScope.ALL, /* isDisconnected= */ () -> false, isBatchWork);
   }
 
   private CompletableFuture<List<WriteOutcome>> write(
-      List<WriteRequest> requests, Duration timeout, IndexScope indexScope, boolean isBatchWork) {
+      List<WriteRequest> requests,
+      Duration timeout,
+      IndexScope indexScope,
+      BooleanSupplier isDisconnected,
+      boolean isBatchWork) {
     if (requests.isEmpty()) {
       return completedFuture(List.of());
     }
@@ -202,7 +213,12 @@ public final class WriteCoordinator {
         returnsSource ? new ReturnedSourceAccount(returnedSources) : null;
     PendingBulk bulk =
         new PendingBulk(
-            writes, startNanos + timeout.toNanos(), timeout, pipeline.bulkContext(), sourceAccount);
+            writes,
+            startNanos + timeout.toNanos(),
+            timeout,
+            isDisconnected,
+            pipeline.bulkContext(),
+            sourceAccount);
     RefusedWrites refusedWrites = RefusedWrites.trackWrites(writes, mapSource);
     if (isBatch) {
       bulk.enablePacing(sizeBytes);

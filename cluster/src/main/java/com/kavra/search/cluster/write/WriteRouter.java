@@ -251,7 +251,8 @@ final class WriteRouter implements ShardChannel.Listener {
   /** Leaves a deferred write unfinished, so that it is sent again, if there is time for that. */
   private void refuseNearDeadline(PendingWrite write, PendingBulk bulk) {
     long marginNanos = Math.min(MIN_RESEND_TIMEOUT_NANOS, bulk.getTimeout().toNanos() / 2);
-    if (bulk.isExpired(context.executor().getMonotonicNanos() + marginNanos)) {
+    if (bulk.computeRemainingTime(context.executor().getMonotonicNanos()).toNanos()
+        <= marginNanos) {
       write.setFailure(
           new KavraException(
               ErrorType.BUSY,

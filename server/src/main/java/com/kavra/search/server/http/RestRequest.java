@@ -174,6 +174,10 @@ public final class RestRequest {
     return scheduler.estimateQueueDelayNanos() > CONTENDED_QUEUE_DELAY_NANOS;
   }
 
+  public boolean isDisconnected() {
+    return cancellation.isCancelled();
+  }
+
   /** Cancels {@code future} if the client disconnects before it has the response. */
   public <F extends Future<?>> F cancelOnDisconnect(F future) {
     cancellation.add(future);

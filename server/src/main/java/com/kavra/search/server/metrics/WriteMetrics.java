@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /** Counts and times the write requests that this node coordinates. Thread-safe. */
 public final class WriteMetrics {
@@ -28,10 +29,13 @@ public final class WriteMetrics {
 
   /** Calls {@link WriteCoordinator#write}, and records the outcomes. */
   public CompletableFuture<List<WriteOutcome>> writeDocuments(
-      List<WriteRequest> requests, Duration timeout, IndexScope indexScope) {
+      List<WriteRequest> requests,
+      Duration timeout,
+      IndexScope indexScope,
+      BooleanSupplier isDisconnected) {
     long startNanos = System.nanoTime();
     return coordinator
-        .write(requests, timeout, indexScope)
+        .write(requests, timeout, indexScope, isDisconnected)
         .thenApply(
             outcomes -> {
               latency.recordDuration(System.nanoTime() - startNanos);

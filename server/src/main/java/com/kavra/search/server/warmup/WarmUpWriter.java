@@ -32,8 +32,9 @@ final class WarmUpWriter implements AutoCloseable {
       throws IOException {
     Router router = new Router();
     new WriteEndpoints(
-            (writes, timeout, indexScope) ->
-                coordinator.write(pinWrites(writes, getMap.get()), timeout, indexScope),
+            (writes, timeout, indexScope, isDisconnected) ->
+                coordinator.write(
+                    pinWrites(writes, getMap.get()), timeout, indexScope, isDisconnected),
             _ -> {},
             getMap,
             _ -> {})

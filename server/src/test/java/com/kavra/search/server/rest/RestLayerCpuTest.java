@@ -67,7 +67,7 @@ class RestLayerCpuTest {
     Router router = new Router();
     new SearchEndpoints(null, new FixedSearchCoordinator(), null).register(router);
     new WriteEndpoints(
-            (writes, _, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
+            (writes, _, _, _) -> acknowledge(writes), _ -> {}, () -> ClusterMap.EMPTY, _ -> {})
         .register(router);
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     String bulk =

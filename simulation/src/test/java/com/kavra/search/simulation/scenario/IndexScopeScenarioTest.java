@@ -196,7 +196,11 @@ final class IndexScopeScenarioTest {
             .node()
             .getClusterNode()
             .getWriteCoordinator()
-            .write(List.of(request), NodeClient.WRITE_TIMEOUT, SCOPE);
+            .write(
+                List.of(request),
+                NodeClient.WRITE_TIMEOUT,
+                SCOPE,
+                /* isDisconnected= */ () -> false);
     return cluster.getSimulator().waitFor(outcomes);
   }
 }

@@ -18,11 +18,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
-/** Index, create, update, delete and {@code _bulk}. A disconnect never cancels a write. */
+/** Index, create, update, delete and {@code _bulk}. A disconnect shortens their timeout. */
 public final class WriteEndpoints {
   private static final List<String> CONDITION_PARAMETERS =
       List.of("if_seq_no", "if_primary_term", "version", "version_type");
@@ -56,7 +57,10 @@ public final class WriteEndpoints {
   @FunctionalInterface
   public interface Coordinator {
     CompletableFuture<List<WriteOutcome>> write(
-        List<WriteRequest> requests, Duration timeout, IndexScope indexScope);
+        List<WriteRequest> requests,
+        Duration timeout,
+        IndexScope indexScope,
+        BooleanSupplier isDisconnected);
   }
 
   private final Coordinator coordinator;
@@ -192,9 +196,11 @@ public final class WriteEndpoints {
 
   private CompletableFuture<List<WriteOutcome>> startWrites(
       RestRequest request, List<WriteRequest> writes, Duration timeout) {
+    Supplier<CompletableFuture<List<WriteOutcome>>> starter =
+        () -> coordinator.write(writes, timeout, request.getIndexScope(), request::isDisconnected);
     return WriteCoordinator.isSlowToValidate(mapSupplier.get(), writes, request.getBody().length)
-        ? request.startSlowWrite(() -> coordinator.write(writes, timeout, request.getIndexScope()))
-        : coordinator.write(writes, timeout, request.getIndexScope());
+        ? request.startSlowWrite(starter)
+        : starter.get();
   }
 
   /** Returns an outcome for each item, given those of the valid items. */

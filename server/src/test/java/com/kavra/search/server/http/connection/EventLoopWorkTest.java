@@ -96,7 +96,7 @@ final class EventLoopWorkTest {
     ClusterMap map =
         ClusterMap.EMPTY.applyChanges(List.of(new MapChange.PutIndex(index.asOpen(List.of()))));
     WriteEndpoints.Coordinator coordinator =
-        (_, _, _) -> {
+        (_, _, _, _) -> {
           throw ErrorType.VALIDATION.createException("validated on [%s]", getThreadName());
         };
     new WriteEndpoints(coordinator, _ -> {}, () -> map, _ -> {}).register(router);

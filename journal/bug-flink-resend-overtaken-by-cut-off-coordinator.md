@@ -1,0 +1,18 @@
+# A cut-off coordinator applied a bulk that its client had resent
+
+**Found by** an independent tester (a model).
+
+**Symptom.** One of three nodes was cut off for 45 s during an ordered feed from Flink. After the job had ended, 1,000 of 3,000 documents returned to an older price.
+
+**Cause.** The client sends `timeout=1m`, but closes its connection after 30 s and resends to another node. The first coordinator kept trying for the whole minute.
+
+**Fix.** Once its client has disconnected, a request expires 2 s after its start (`PendingBulk.isExpired`). Every waiting write then ends as at a deadline. No message changed.
+
+**Failed attempt.** Two callers asked whether a request expires within a margin of up to 3 s. They then refused the writes of a disconnected client on a healthy cluster, so they now use the deadline.
+
+**Cost.** A client that disconnects without waiting for its response no longer has a slow request completed.
+
+**Limits.** The guarantees still allow a write without a response to apply late. A paused node reads the request only when it resumes, and an attempt that was already sent can arrive late.
+A pipelined request that starts after the disconnect keeps its timeout.
+
+**Test.** `DisconnectedWriteScenarioTest`, whose six cases with a cut failed without the fix.
