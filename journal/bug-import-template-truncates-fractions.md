@@ -7,7 +7,7 @@
 **Cause.** `NewFields` widened a field only if its first value got the default type. Otherwise it stored the first row alone, which hid the fraction from the server.
 
 **Fix.** `NewFields` selects the mapping that one request with all the values would give, for JSON and CSV alike, and widens a template's number type as it does an inferred one.
-It does the same for an unmapped `copy_to` target. A field with `ignore_malformed` is not widened to text.
+It does the same for an unmapped `copy_to` target. A first value that its own template rejects is not counted as the first. A field with `ignore_malformed` is not widened to text.
 
 A first attempt let text that the source field rejects make the target `text`; the generated test found that.
 

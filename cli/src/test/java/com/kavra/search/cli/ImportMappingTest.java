@@ -223,6 +223,21 @@ final class ImportMappingTest extends ImportTestCase {
         .containsExactly("{\"index\":{}}", "{\"size\":\"XL\"}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"v\":\"B\"}\n", "{\"v\":17}\n"})
+  void valueThatItsTemplateRejectsDoesNotDecideTheType(String laterRow) throws IOException {
+    server.setMapping(
+        """
+        {"dynamic_templates": [{"t": {"match_mapping_type": "string", "mapping": {"type": "long"}}},
+                               {"u": {"match_mapping_type": "long", "mapping": {"type": "keyword"}}}]}""");
+    Path file = writeFile("a.jsonl", "{\"v\":\"A\"}\n{\"v\":9}\n" + laterRow.repeat(20));
+
+    assertThat(runCommand(List.of(file.toString()))).isZero();
+    assertThat(server.getBulkBodies())
+        .startsWith(
+            List.of("{\"index\":{}}", "{\"v\":\"A\"}"), List.of("{\"index\":{}}", "{\"v\":9}"));
+  }
+
   @Test
   void typeHoldsTheValuesOfALaterFile() throws IOException {
     server.setMapping("{}");

@@ -69,6 +69,27 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
     return predictMapping(path, value).findField(path);
   }
 
+  /**
+   * Returns whether {@code value} selects a template of another type for the unmapped {@code path},
+   * which then rejects it. A number is exempt, since a fraction may select another template.
+   */
+  boolean isRejectedByTemplate(String path, JsonNode value) {
+    Scalar scalar = Scalar.fromNode(value);
+    FieldType inferredType = scalar.inferField(mapping.getOptions()).type();
+    if (scalar.token().isNumeric()
+        || mapping.findField(path) != null
+        || mapping.getOptions().findTemplate(path, inferredType) == null) {
+      return false;
+    }
+    FieldMapping field = predictField(path, value);
+    return field != null
+        && field.type() != inferredType
+        && field.type().isNumeric()
+        && !field.options().ignoresMalformed()
+        && !scalar.text().isEmpty()
+        && !scalar.isValidFor(field);
+  }
+
   /** Returns whether an integer and a fraction at {@code path} match the same dynamic template. */
   boolean hasOneNumberTemplate(String path) {
     MappingOptions options = mapping.getOptions();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,19 +29,31 @@ final class NewFields {
   private static final int MAX_OBSERVED_PATH_COUNT = 100_000;
 
   private final Map<String, ObservedField> fieldsByPath = new LinkedHashMap<>();
+  private final Set<String> pathsWithRejectedFirstValue = new HashSet<>();
   private final Set<String> fractionalPaths = new HashSet<>();
 
   /** The paths whose mapping depends on a first value that has not been sent. */
   private final Set<String> undecidedPaths = new HashSet<>();
 
   void observeValue(IndexMapping mapping, String path, JsonNode value) {
-
-    if (!value.isNull()
-        && (fieldsByPath.size() < MAX_OBSERVED_PATH_COUNT || fieldsByPath.containsKey(path))) {
-      fieldsByPath
-          .computeIfAbsent(path, _ -> new ObservedField(mapping, path, value))
-          .observeValue(value);
+    if (value.isNull()) {
+      return;
     }
+    ObservedField field = fieldsByPath.get(path);
+    if (field == null) {
+      if (fieldsByPath.size() >= MAX_OBSERVED_PATH_COUNT) {
+        return;
+      }
+      if (mapping.isRejectedByTemplate(path, value)) {
+        if (pathsWithRejectedFirstValue.size() < MAX_OBSERVED_PATH_COUNT) {
+          pathsWithRejectedFirstValue.add(path);
+        }
+        return;
+      }
+      field = new ObservedField(mapping, path, value);
+      fieldsByPath.put(path, field);
+    }
+    field.observeValue(value);
   }
 
   /** Maps the fields whose inferred type would not hold every value, and reports what it does. */
@@ -80,17 +93,21 @@ final class NewFields {
 
   /**
    * Rewrites 5 as 5.0 where an integer would select another mapping than a later 5.99, and where
-   * both are indexed alike. Returns whether {@code document} decides a type, and must be stored
+   * both are indexed alike. Returns whether {@code document} may decide a type, and must be stored
    * before later ones.
    */
   boolean convertDocument(ObjectNode document) {
-    int undecidedCount = undecidedPaths.size();
-    if (undecidedCount > 0 || !fractionalPaths.isEmpty()) {
+    Set<String> decidingPaths = new HashSet<>();
+    if (!undecidedPaths.isEmpty() || !fractionalPaths.isEmpty()) {
       ScalarVisitor.visitDocument(
           document,
           (path, value) -> {
-            if (!value.isNull()) {
-              undecidedPaths.remove(path);
+            if (!value.isNull() && undecidedPaths.contains(path)) {
+              decidingPaths.add(path);
+              // The values before the first observed one are rejected, and so decide nothing.
+              if (Objects.requireNonNull(fieldsByPath.get(path)).hasTypeOfFirstValue(value)) {
+                undecidedPaths.remove(path);
+              }
             }
             return value.isIntegralNumber()
                     && !Scalar.isUnsafeInteger(value)
@@ -99,7 +116,7 @@ final class NewFields {
                 : value;
           });
     }
-    return undecidedPaths.size() < undecidedCount;
+    return !decidingPaths.isEmpty();
   }
 
   /** Returns the mapping that {@code path} has or gets. It may be null if no template applies. */
@@ -112,6 +129,9 @@ final class NewFields {
     String parentPath = ObjectMapping.getParentPath(path);
     if (fieldsByPath.containsKey(parentPath)) {
       undecidedPaths.addAll(List.of(path, parentPath));
+    }
+    if (pathsWithRejectedFirstValue.contains(path)) {
+      undecidedPaths.add(path);
     }
     if (field.isMixed()) {
       return resolveMixedField(mapping, path, field, inputName, sink);

@@ -127,6 +127,10 @@ final class ObservedField {
             || samplesByType.containsKey(FieldType.DOUBLE));
   }
 
+  boolean hasTypeOfFirstValue(JsonNode value) {
+    return Scalar.fromNode(value).inferField(options).type() == firstField.type();
+  }
+
   boolean startsWithNumber() {
     return isNumber(firstField);
   }
