@@ -36,14 +36,15 @@ In a mixed cluster, a valid condition would thus get 409 whenever its read and i
 
 ## A queued snapshot lacked its alias
 
-**Fix.** The node that starts the job first writes the aliases to `kavra-pending/ID/aliases`, where any later controller reads them. Releases 0.3.0 and 0.4.0 take that file for a pin of no blob, and delete it with the pins.
-For a job that an older node has started, the controller keeps the aliases from the first map that has the job (`SnapshotAliases`). That alone was the first fix, and another controller lacked them. A controller of an older release reads neither.
+**Fix.** The controller keeps the aliases from the first map that has the job (`SnapshotAliases`).
 
-**Rejected.** Letting a swap wait for the snapshots of its indices blocks alias changes for hours, and failing them loses a backup to save an alias.
+**Open.** Another controller has only the map, which at version 4 is the same whether the swap preceded the job or followed it. It could be right only if every swap waited for the snapshots of its indices, or failed them.
+The first blocks alias changes for hours, and the second loses a backup to save an alias.
 
-**Cost.** One more write to the repository. The file of a refused request stays for a day. A second cluster that writes to the repository discards a snapshot that has been queued for a day.
+**Undone.** Writing the aliases to a file beside the job's pins passed the test, and the real 0.4.0 resumed such a snapshot. But a new file needs feature version 5, which already stores the aliases.
+It also made a second cluster that writes to the repository discard a snapshot that had been queued for a day.
 
-**Tests.** `UnfinalizedScenarioTest`: `queuedSnapshotHasItsAlias`, `snapshotOfAnotherControllerHasItsAlias` and `queuedSnapshotOfAnOlderNodeHasItsAlias`. `RepositoryContract.aliasesOfAQueuedSnapshotAreKeptUntilItsCommit`.
+**Tests.** `UnfinalizedScenarioTest.queuedSnapshotHasItsAlias`. `snapshotOfAnotherControllerHasItsAlias` is expected to fail.
 
 ## Outdated statistics: no fix is possible
 

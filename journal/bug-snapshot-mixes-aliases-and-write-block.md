@@ -8,8 +8,8 @@ The index list was that of the request, the aliases those of the start of the jo
 
 ## Fix
 
-The job stores an `AliasState` for each index, from the map that selected the indices. Before feature version 5 [the repository keeps them](bug-fixes-wait-for-finalization.md#a-queued-snapshot-lacked-its-alias).
-Making cutovers and snapshots wait for each other was rejected: it delays a cutover by a whole queue, and misses manual swaps.
+The job stores an `AliasState` for each index, from the map that selected the indices. Before feature version 5 only [the controller keeps them](bug-fixes-wait-for-finalization.md), which leaves
+a snapshot that another controller restarts across a swap without the alias. Making cutovers and snapshots wait for each other was rejected: it delays a cutover by a whole queue, and misses manual swaps.
 
 ## Cost
 

@@ -9,6 +9,10 @@ Clients update, search and add documents meanwhile, and their history is checked
 | 77 to 79 | 43 s | 29 s | 100 s | **15** of 7,140, for the column limit | 0 |
 | 64 to 78, with the fix below | 39 s | 29 s | 125 s | 0 of 8,060 | 0 |
 | 64 to 78, later code, on five busy cores | 36 s | 28 s | 96 s | 0 of 6,720 | 0 |
+| 75 to 78, commit 5d3a99b9, beside the main job, on 24 busy cores | 36 s | 25 s | 123 s | 0 of 12,480 | 0 |
+
+In the last run, `kavra bench small --url` also sent 100 searches and 193 updates a second to a second index of 50,000 listings, through all three steps.
+Every request was answered and every answer check passed. Its p99 was 116 ms for searches and 131 ms for writes.
 
 ## A batch of moves passed the limit
 

@@ -16,7 +16,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - Indices that share synonyms are each charged for them.
 - The receipts of jobs are [bounded](bug-task-receipts-unbounded.md), but in no heap account.
 - The copy of a checkpoint ignores running merges.
-- `FullClusterGrowthIT` has passed twice. Its estimate of twice the size for an imported partition is not measured.
+- `FullClusterGrowthIT` has passed three times. Its estimate of twice the size for an imported partition is not measured.
 
 ## Before the release
 

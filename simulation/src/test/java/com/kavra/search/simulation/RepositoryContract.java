@@ -19,7 +19,6 @@ import com.kavra.search.cluster.snapshot.repository.StallDetector;
 import com.kavra.search.cluster.snapshot.repository.StoredFile;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.IndexId;
-import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -31,7 +30,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,22 +84,6 @@ abstract class RepositoryContract {
         .extracting(Throwables::getRootCause)
         .isInstanceOf(NoSuchFileException.class);
     assertRestorable("a");
-  }
-
-  @Test
-  void aliasesOfAQueuedSnapshotAreKeptUntilItsCommit() throws IOException {
-    List<AliasState> states =
-        List.of(new AliasState(List.of("shop"), Map.of(), /* isWriteBlocked= */ true));
-    repository.writeAliasStates("queued", states);
-    createSnapshot("earlier");
-    repository.deleteSnapshots(List.of("earlier"), List.of());
-    assertThat(repository.readAliasStates("queued")).isEqualTo(states);
-
-    createSnapshot("queued");
-
-    assertRestorable("queued");
-    assertThat(repository.readAliasStates("queued")).isEmpty();
-    assertThat(repository.listPendingSnapshots(CLUSTER_ID)).isEmpty();
   }
 
   @Test

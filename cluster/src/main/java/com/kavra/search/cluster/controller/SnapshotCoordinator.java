@@ -148,11 +148,11 @@ final class SnapshotCoordinator {
   private CompletableFuture<ClusterMap> runJob(SnapshotJob job) {
     BooleanSupplier isActive =
         () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id());
+    SnapshotJob completeJob = aliases.addAliases(job);
     return resumptions
         .recordResumption(job)
-        .thenCompose(_ -> aliases.addAliases(job, runner))
         .thenCompose(
-            completeJob ->
+            _ ->
                 isActive.getAsBoolean()
                     ? runner.runJob(completeJob, isActive)
                     : failedFuture(

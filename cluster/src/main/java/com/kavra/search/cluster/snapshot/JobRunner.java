@@ -68,12 +68,6 @@ public record JobRunner(
                     info, repository -> repository.deleteSnapshots(snapshotIds, abandonedIds)));
   }
 
-  /** See {@code Repository#readAliasStates}. */
-  public CompletableFuture<List<AliasState>> readAliasStates(SnapshotJob creation) {
-    return context.callRepository(
-        creation.repository(), repository -> repository.readAliasStates(creation.id()));
-  }
-
   /** See {@code Repository#abortUnlessFinished}. */
   public CompletableFuture<Boolean> abortUnlessFinished(SnapshotJob creation) {
     return context.callRepository(

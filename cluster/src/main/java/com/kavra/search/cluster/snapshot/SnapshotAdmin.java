@@ -89,29 +89,18 @@ public final class SnapshotAdmin {
           "Invalid snapshot name [%s], must be lowercase and match %s", name, NAME_SYNTAX);
     }
     checkWritable(repository);
-    List<AliasState> aliasStates = indices.stream().map(AliasState::fromIndex).toList();
-    boolean hasVersion5 = context.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
     SnapshotJob.Task task =
         new SnapshotJob.Create(
             indices.stream().map(IndexMetadata::id).toList(),
             indices.stream().map(IndexMetadata::name).toList(),
             metadata,
-            hasVersion5 ? aliasStates : List.of());
+            context.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)
+                ? indices.stream().map(AliasState::fromIndex).toList()
+                : List.of());
     return context
         .runOnRepository(repository, files -> files.checkNameUnused(name))
-        .thenComposeAsync(
-            _ -> {
-              SnapshotJob job = createJob(repository, name, task);
-              return hasVersion5
-                  ? CompletableFuture.completedFuture(job)
-                  : context
-                      .runOnRepository(
-                          repository, files -> files.writeAliasStates(job.id(), aliasStates))
-                      .thenApply(_ -> job);
-            },
-            context.getExecutor())
         .whenComplete((_, failure) -> recordRepositoryFailure(failure))
-        .thenCompose(this::submitJob);
+        .thenCompose(_ -> startJob(repository, name, () -> task));
   }
 
   /** Starts to delete {@code snapshots}, which aborts those that are running, and unused files. */
@@ -235,23 +224,19 @@ public final class SnapshotAdmin {
       RepositoryInfo repository, String name, Supplier<SnapshotJob.Task> createTask) {
     return context
         .getExecutor()
-        .submit(() -> submitJob(createJob(repository, name, createTask.get())));
-  }
-
-  /** Call it on the control executor. */
-  private SnapshotJob createJob(RepositoryInfo repository, String name, SnapshotJob.Task task) {
-    return new SnapshotJob(
-        context.generateId(),
-        repository,
-        name,
-        context.getExecutor().getEpochMillis(),
-        task,
-        null,
-        /* resumeCount= */ 0);
-  }
-
-  private CompletableFuture<SnapshotJob> submitJob(SnapshotJob job) {
-    return admin.startSnapshotJob(job).thenApply(_ -> job);
+        .submit(
+            () -> {
+              SnapshotJob job =
+                  new SnapshotJob(
+                      context.generateId(),
+                      repository,
+                      name,
+                      context.getExecutor().getEpochMillis(),
+                      createTask.get(),
+                      null,
+                      /* resumeCount= */ 0);
+              return admin.startSnapshotJob(job).thenApply(_ -> job);
+            });
   }
 
   private void followJob(

@@ -2,7 +2,6 @@ package com.kavra.search.simulation.scenario;
 
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.metadata.MetadataReplica;
@@ -30,7 +29,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,19 +168,12 @@ final class UnfinalizedScenarioTest {
     assertQueuedSnapshotHasItsAlias(version, /* restartsController= */ false);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"V3", "V4"})
-  void snapshotOfAnotherControllerHasItsAlias(FeatureVersion version) {
-    assertQueuedSnapshotHasItsAlias(version, /* restartsController= */ true);
-  }
-
-  /** A node of release 0.4.0 writes no aliases to the repository. */
   @Test
-  void queuedSnapshotOfAnOlderNodeHasItsAlias() {
-    assertQueuedSnapshotHasItsAlias(
-        FeatureVersion.V4,
-        /* restartsController= */ false,
-        file -> assertThatCode(() -> Files.delete(file)).doesNotThrowAnyException());
+  @ExpectedToFail(
+      value = "a snapshot job of feature version 4 does not store the aliases",
+      withExceptions = AssertionError.class)
+  void snapshotOfAnotherControllerHasItsAlias() {
+    assertQueuedSnapshotHasItsAlias(FeatureVersion.V4, /* restartsController= */ true);
   }
 
   @ParameterizedTest
@@ -273,23 +264,13 @@ final class UnfinalizedScenarioTest {
 
   private static void assertQueuedSnapshotHasItsAlias(
       FeatureVersion version, boolean restartsController) {
-    assertQueuedSnapshotHasItsAlias(version, restartsController, _ -> {});
-  }
-
-  private static void assertQueuedSnapshotHasItsAlias(
-      FeatureVersion version, boolean restartsController, Consumer<Path> aliasFileAction) {
     ShopFixture shop = startCluster(version, /* nodeCount= */ 6);
     var captures =
         shop.cluster
             .getNetwork()
             .holdMessages(message -> message.typeName().equals("snapshot.capture"));
     shop.simulator.waitFor(shop.startSnapshot("earlier", ALIAS));
-    String jobId = shop.simulator.waitFor(shop.startSnapshot("queued", ALIAS)).id();
-    Path pendingDirectory =
-        shop.cluster
-            .getSharedDirectory()
-            .resolve(SnapshotScenario.REPOSITORY.getLocation(), "kavra-pending");
-    aliasFileAction.accept(pendingDirectory.resolve(jobId, "aliases"));
+    shop.simulator.waitFor(shop.startSnapshot("queued", ALIAS));
 
     shop.updateAliases(
         new AliasAction(AliasAction.Type.REMOVE, "first", ALIAS),
@@ -305,7 +286,6 @@ final class UnfinalizedScenarioTest {
     shop.deleteIndex("first,second");
     shop.restoreSnapshot(snapshot, "first");
     assertThat(shop.client.getIndex("first").aliases()).containsExactly(ALIAS);
-    assertThat(pendingDirectory).isEmptyDirectory();
   }
 
   private static ShopFixture startCluster(FeatureVersion version, int nodeCount) {

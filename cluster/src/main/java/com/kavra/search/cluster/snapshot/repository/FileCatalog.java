@@ -93,12 +93,6 @@ record FileCatalog(FileBlobStore store) implements SnapshotCatalog {
   }
 
   @Override
-  public void writeAliases(String snapshotId, byte[] content) throws IOException {
-    DurableFiles.createDirectories(resolvePath(joinPath(PENDING, snapshotId)));
-    DurableFiles.writeAtomically(resolvePath(RepositoryPaths.getAliasesPath(snapshotId)), content);
-  }
-
-  @Override
   public @Nullable SnapshotAttempt beginAttempt(String snapshotId, long clusterId)
       throws IOException {
     String directory = RepositoryPaths.getAttemptPrefix(snapshotId, clusterId) + UUID.randomUUID();

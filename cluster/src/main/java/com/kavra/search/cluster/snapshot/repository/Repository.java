@@ -4,20 +4,14 @@ import static com.kavra.search.cluster.snapshot.repository.RepositoryPaths.BLOBS
 import static com.kavra.search.cluster.snapshot.repository.RepositoryPaths.joinPath;
 
 import com.kavra.search.cluster.metadata.CorruptStateException;
-import com.kavra.search.cluster.metadata.StateFile;
 import com.kavra.search.cluster.snapshot.store.BlobStore;
 import com.kavra.search.cluster.snapshot.store.FileBlobStore;
 import com.kavra.search.cluster.snapshot.store.S3BlobStore;
 import com.kavra.search.cluster.snapshot.store.S3Clients;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.cluster.AliasState;
 import com.kavra.search.model.cluster.RepositoryInfo;
-import com.kavra.search.model.codec.Codec;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,15 +33,12 @@ import org.slf4j.LoggerFactory;
 public final class Repository {
   private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
   private static final String PROBE_PREFIX = "kavra-probe-";
-  private static final Codec<StoredAliases> ALIASES_CODEC = Codec.ofRecord(StoredAliases.class);
 
   final BlobStore store;
   final SnapshotCatalog catalog;
 
   /** Receives the progress of the one operation for which this was opened. */
   private final StallDetector stallDetector;
-
-  private record StoredAliases(List<AliasState> states) {}
 
   private Repository(BlobStore store, SnapshotCatalog catalog, StallDetector stallDetector) {
     this.store = store;
@@ -123,25 +114,6 @@ public final class Repository {
       catalog.syncCommits();
     }
     return isFinished;
-  }
-
-  /** Stores {@code states} until the snapshot ends, for a job that cannot hold them. */
-  public void writeAliasStates(String snapshotId, List<AliasState> states) throws IOException {
-    catalog.writeAliases(
-        snapshotId,
-        StateFile.encodeValue(ALIASES_CODEC, new StoredAliases(states), FeatureVersion.IMPLICIT));
-  }
-
-  /** Returns the argument of {@link #writeAliasStates}, or an empty list without that call. */
-  public List<AliasState> readAliasStates(String snapshotId) throws IOException {
-    String path = RepositoryPaths.getAliasesPath(snapshotId);
-    try (InputStream input = store.openBlob(path)) {
-      return StateFile.decodeValue(
-              ALIASES_CODEC, ByteBuffer.wrap(input.readAllBytes()), store.formatLocation(path))
-          .states();
-    } catch (NoSuchFileException _) {
-      return List.of();
-    }
   }
 
   /** Starts or resumes a snapshot. */

@@ -6,8 +6,7 @@ package com.kavra.search.cluster.snapshot.repository;
  * <pre>
  * kavra-blobs/ID/KEY   immutable file contents, written by the snapshot ID
  * kavra-pending/ID/    a running snapshot: an entry for each controller's attempt, and an empty
- *                      pin for each blob that it shares. Before feature version 5, also a queued
- *                      one, with the file "aliases"
+ *                      pin for each blob that it shares
  * kavra-snapshots/ID   its summary and content, in the form of the {@link SnapshotCatalog}
  * kavra-aborted/ID     empty; the snapshot was discarded unfinished, and cannot begin again
  * </pre>
@@ -35,11 +34,6 @@ final class RepositoryPaths {
 
   static String getPinnedBlobPath(String pinPath) {
     return joinPath(BLOBS, pinPath.substring(pinPath.lastIndexOf('/') + 1).replace('@', '/'));
-  }
-
-  /** Releases 0.3.0 and 0.4.0 take this file for a pin of no blob, and delete it with the pins. */
-  static String getAliasesPath(String snapshotId) {
-    return joinPath(PENDING, snapshotId, "aliases");
   }
 
   /** Returns the start of the path of every attempt that a cluster makes at a snapshot. */

@@ -132,11 +132,6 @@ record S3Catalog(S3BlobStore store) implements SnapshotCatalog {
     return decodeValue(snapshotId, manifest, SnapshotContent.CODEC);
   }
 
-  @Override
-  public void writeAliases(String snapshotId, byte[] content) throws IOException {
-    store.compareAndWrite(RepositoryPaths.getAliasesPath(snapshotId), null, content);
-  }
-
   /** Attempts share the token, so that a deposed controller cannot fence its successor. */
   @Override
   public @Nullable SnapshotAttempt beginAttempt(String snapshotId, long clusterId)

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * at once. Every method blocks.
  *
  * <pre>
- * absent   -> pending    writeAliases, beginAttempt
+ * absent   -> pending    beginAttempt
  * pending  -> finished   SnapshotAttempt.commitSnapshot
  * pending  -> aborted    abortSnapshot
  * finished -> absent     deleteSnapshots
@@ -44,9 +44,6 @@ sealed interface SnapshotCatalog permits FileCatalog, S3Catalog {
 
   /** Throws {@code CorruptStateException} if the content is damaged or was deleted. */
   SnapshotContent readContent(String snapshotId) throws IOException;
-
-  /** Durably creates the file of {@link RepositoryPaths#getAliasesPath}. */
-  void writeAliases(String snapshotId, byte[] content) throws IOException;
 
   /** Starts or resumes a snapshot. Returns null if that was aborted. */
   @Nullable SnapshotAttempt beginAttempt(String snapshotId, long clusterId) throws IOException;
