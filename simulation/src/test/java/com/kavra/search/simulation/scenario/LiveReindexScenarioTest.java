@@ -27,6 +27,7 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.workload.AliasWorkload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -187,13 +188,16 @@ final class LiveReindexScenarioTest {
     checkOutcome(fixture, workload);
   }
 
-  /** The feed reads a write from the leader, and the GET goes to a follower without the commit. */
+  /**
+   * The feed reads a write from the two of five replicas that have applied it, and both GETs go to
+   * followers without the commit. Of three replicas, one would answer both the feed and a GET.
+   */
   @Test
-  void writeThatOnlyTheLeaderHasAppliedIsCopied() {
-    ShopFixture fixture = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 5);
+  void writeThatOnlyAMinorityHasAppliedIsCopied() {
+    ShopFixture fixture = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 6);
     Simulator simulator = fixture.simulator;
     SimulatedNetwork network = fixture.cluster.getNetwork();
-    fixture.createIndex("old", /* shardCount= */ 1, /* replicaCount= */ 2, ALIAS);
+    fixture.createIndex("old", /* shardCount= */ 1, /* replicaCount= */ 4, ALIAS);
     fixture.createIndex("new", /* shardCount= */ 1, /* replicaCount= */ 2);
     fixture.cluster.waitUntilSettled();
     ShardId shard =
@@ -212,19 +216,18 @@ final class LiveReindexScenarioTest {
                 .findFirst()
                 .orElseThrow());
     ShopFixture.writeAll(fixture.client, ALIAS, 0);
-    // A round reads the changes of two replicas, one of which is thus the leader.
     String follower =
         fixture.cluster.getNodes().stream()
             .filter(node -> node.findReplica(shard) != null && !node.getName().equals(leader))
             .findFirst()
             .orElseThrow()
             .getName();
+    Set<String> feedHosts = Set.of(leader, follower);
     network.refuseRequests(
         message ->
-            message.toHost().equals(leader)
+            feedHosts.contains(message.toHost())
                 ? message.typeName().equals("document.get")
-                : message.toHost().equals(follower)
-                    && message.typeName().equals("document.changes"));
+                : message.typeName().equals("document.changes"));
     long jobId =
         simulator
             .waitFor(
@@ -255,8 +258,11 @@ final class LiveReindexScenarioTest {
             message ->
                 switch (message.typeName()) {
                   case "raft.message", "group.applied_position" ->
-                      message.fromHost().equals(leader);
-                  case "group.applied_indexes" -> message.toHost().equals(leader);
+                      feedHosts.contains(message.fromHost())
+                          && !feedHosts.contains(message.toHost());
+                  case "group.applied_indexes" ->
+                      !feedHosts.contains(message.fromHost())
+                          && feedHosts.contains(message.toHost());
                   default -> false;
                 });
     acknowledgements.release();
