@@ -310,6 +310,41 @@ and neither was the p99 above 100 ms. In the last run, 0.3% of the updates got 4
 At the last rate, half of the counting rounds belonged to searches that were then refused: the first check sees only the coordinator's queue, and a coordinator remembers a shard's refusal for about 5 ms.
 Most were refused during that round. Each second, 4,900 such rounds came with 37,000 further sub-requests, but only 7,000 further completed tasks. [Both are fixed](bug-searches-refused-after-counting.md#several-shards).
 
+## The released code
+
+These runs followed the fixes of [buffered phrases](bug-sloppy-phrases-delay-simple-searches.md) and of [several shards](bug-searches-refused-after-counting.md#several-shards). They had 8 cores of their own, beside builds and tests on the other 24, at a load average of 19 to 77.
+The kernel reported 0.1 to 0.3% of steal. Yet the same node answered 0.83 to 1.43 of its assumed peak at 1.5 times that rate, so the cores were not isolated.
+[The manual](../docs/reference/performance.md#overload) has the figures of the overload, the scans, the floods and the indexing lag. Every answer check passed.
+
+- One run answered only 0.87 and 0.83 of the peak at 1.2 and 1.5 times, and 1.39 at 3 times. The cause is unknown.
+- At ten times the peak, the generator lagged by 10 to 19 ms at p99. That case was not profiled again; [the last profile](#three-runs-of-one-build) is of the same HTTP code.
+- The flood of phrases got 23 to 30 answers in each run, and otherwise 429.
+
+| Cluster, in runs of 8 s | Offered a second | Answered | p99, ms |
+|---|---|---|---|
+| One node of 4 cores, 1M listings | 14,000 | 10,160, 11,576, 9,901 | 46, 45, 48 |
+| | 22,000 | 9,394, 9,497, 8,402 | 53, 52, 57 |
+| Three nodes of 2 cores, 300,000 listings in six shards of one copy | 7,000 | 4,908, 6,624, 5,002 | **127**, 57, **106** |
+| | 12,000 | 4,775, 4,717, 4,747 | 60, 58, 43 |
+
+Three nodes of 4 cores and twelve nodes did not fit these cores, so their earlier 110 to 158 ms are neither confirmed nor refuted.
+The misses are just beyond the peak, where the shedding ends between bursts. A counting round above 0.2 ms queues like a query, and each of the two may wait for 50 ms.
+In simulation that gives a p99 of 100 ms in the queues alone, against 50 for one round: `OverloadLimitsTest.searchOfTwoRoundsIsAnsweredWithin100MillisecondsInBursts`. That this explains the processes' figures is inferred. One wait limit for all rounds is untried.
+
+### One share for all maintenance
+
+A throwaway build limited all paced threads together to a fifth of the node's cores. It also paced flushes until the buffer was half full, and merges up to 14 segments.
+It ran beside the unchanged code through 30 s of indexing lag and its catching up, on two nodes of 2 cores that swapped their cores between the pairs.
+
+| Pair | Worst 5 s before the resumption, search p99 in ms: unchanged | One share | After it: unchanged | One share |
+|---|---|---|---|---|
+| 1 | 132 | 34 | 1,163 | 57 |
+| 2 | 29 | 129 | 94 | 1,573 |
+| 3 | 22 | 15 | 25 | 22 |
+
+The result follows the cores and the host, also while no flush runs: both builds missed 50 ms in two pairs, and both met it in the third, when the host was least busy.
+So these runs show no gain, and pacing urgent flushes has [cost writes](#three-runs-of-one-build) before. It was not merged, and needs an idle machine.
+
 ## Open
 
 - The re-import leaves 1.2 of 6 cores idle. A rule between the two above may hold.

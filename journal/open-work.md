@@ -60,7 +60,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Overload and health
 
-- **P4 is missed** [at ten times the peak, beside very costly sloppy phrases and while indexing catches up](admission.md#three-runs-of-one-build). Those runs shared their host with builds and tests, and need a repeat on an idle one.
+- **P4 is missed** [at ten times the peak, just beyond the peak of several shards and while indexing catches up](admission.md#the-released-code). Those runs shared their host with builds and tests, and need a repeat on an idle one.
 - The growth needs another run after [the fix of its counting rounds](bug-cutover-stalls-counting-round.md).
 - The [storefront](storefront.md) was not compared with OpenSearch again after its searches began to use idle cores.
 - A sale's bursts, at 120% of the peak, refuse 2 to 13% of one node's searches. A flood of a costly shape still runs its counting rounds before it is refused.

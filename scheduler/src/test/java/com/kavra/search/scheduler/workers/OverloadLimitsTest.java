@@ -197,6 +197,34 @@ final class OverloadLimitsTest {
     assertThat(workers.computeP99Millis(light)).isLessThanOrEqualTo(50);
   }
 
+  @Test
+  void searchOfOneRoundIsAnsweredWithin100MillisecondsInBursts() {
+    assertThat(measureP99MillisInBursts(/* roundCount= */ 1)).isLessThanOrEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each round of a search may wait for 50 ms in an overloaded queue",
+      withExceptions = AssertionError.class)
+  void searchOfTwoRoundsIsAnsweredWithin100MillisecondsInBursts() {
+    assertThat(measureP99MillisInBursts(/* roundCount= */ 2)).isLessThanOrEqualTo(100);
+  }
+
+  /** Includes the barriers, messages and fetch of several shards, as measured below the peak. */
+  private double measureP99MillisInBursts(int roundCount) {
+    int unqueuedMillis = 17;
+    workers.setRoundCount(roundCount);
+    workers.runTraffic(createLightTraffic(0.6 / roundCount), PHASE_DURATION);
+    workers.clearResults();
+    List<Traffic> usual = createLightTraffic(0.9 / roundCount);
+    List<Traffic> burst = createLightTraffic(1.5 / roundCount);
+    for (int i = 0; i < 10; i++) {
+      workers.runTraffic(usual, Duration.ofSeconds(1));
+      workers.runTraffic(burst, Duration.ofMillis(500));
+    }
+    return unqueuedMillis + workers.computeP99Millis(List.of(usual.getFirst(), burst.getFirst()));
+  }
+
   /** The shapes of a sale: keyword searches, filters, later pages and facets. */
   private static List<Traffic> createMixedTraffic(double cpuShare) {
     return List.of(

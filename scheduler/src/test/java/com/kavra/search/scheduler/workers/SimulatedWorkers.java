@@ -56,6 +56,7 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
   private long refusalNanos;
   private long barrierNanos;
   private int earlyRefusalCount;
+  private int roundCount = 1;
   private long arrivalNanos;
   private long compilationNanos;
   private boolean isCompiling;
@@ -153,6 +154,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
    */
   void setBarrierDelay(Duration delay) {
     barrierNanos = delay.toNanos();
+  }
+
+  /** Makes each search a sequence of {@code count} tasks. */
+  void setRoundCount(int count) {
+    roundCount = count;
   }
 
   /** Returns the number of searches that were refused before their barrier. */
@@ -293,8 +299,23 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     }
   }
 
+  /** Applies the tolerance that a node gives to a search whose earlier round has completed. */
+  private void submitLaterRound(TaskEntry entry, Traffic traffic) {
+    boolean isRefused =
+        workers.shouldShedLoad(entry.getShape())
+            && workers.estimateQueueDelayNanos() > Duration.ofMillis(35).toNanos();
+    if (isRefused || !workers.offerTask(entry)) {
+      refusals.add(traffic);
+    }
+  }
+
   /** The tasks of one search share {@code searchFailure}, by which a refusal cancels them. */
   private TaskEntry createEntry(Traffic traffic, CompletableFuture<Void> searchFailure) {
+    return createEntry(traffic, searchFailure, /* round= */ 1, nowNanos);
+  }
+
+  private TaskEntry createEntry(
+      Traffic traffic, CompletableFuture<Void> searchFailure, int round, long submitNanos) {
     double logFactor =
         random.nextGaussian(-traffic.logDeviation * traffic.logDeviation / 2, traffic.logDeviation);
     long[] remainingNanos = {(long) (traffic.meanMillis * 1e6 * StrictMath.exp(logFactor))};
@@ -316,10 +337,11 @@ final class SimulatedWorkers implements TaskClock, AutoCloseable {
     task.precedesQuery = traffic.shape == COUNTING_SHAPE;
     task.searchKey = searchFailure;
     searchFailure.thenRun(() -> task.cancelled = true);
-    long submitNanos = nowNanos;
     task.outcome.whenComplete(
         (_, failure) -> {
-          if (failure == null) {
+          if (failure == null && round < roundCount) {
+            submitLaterRound(createEntry(traffic, searchFailure, round + 1, submitNanos), traffic);
+          } else if (failure == null) {
             completions.add(traffic);
             latenciesNanos.put(traffic, nowNanos - submitNanos);
           } else {
