@@ -3,6 +3,7 @@ package com.kavra.search.engine.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of hits and buckets over indices in which a field has different numeric types. */
@@ -54,6 +56,38 @@ final class MixedNumberPagingTest {
             "%s{'code': '%s'}, 'rank'".formatted(prefix, order),
             documentCount,
             value -> sendsStrings ? "'" + formatNumber(value) + "'" : formatNumber(value));
+      }
+    }
+  }
+
+  /** A float holds each number exactly, and is shown with fewer digits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"float double", "float long", "float double long"})
+  void cursorWithTheExactValueOfAFloatIsNotThatFloat(String types) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Double> codes = new ArrayList<>(List.of(1500000.25, 2500000.75, 123456792.0, 0x1p31));
+    for (int exponent = -10; exponent < 70; exponent += 4) {
+      codes.add((double) Math.scalb(1 + random.nextFloat(), exponent));
+    }
+    int documentCount = 0;
+    for (String type : Splitter.on(' ').split(types)) {
+      SearchFixture index = createIndex(type, FeatureVersion.LATEST);
+      for (double code : codes) {
+        index.addDocuments(
+            "{\"code\": %s, \"group\": 0, \"rank\": %d}"
+                .formatted(
+                    type.equals("long") ? Long.toString((long) code) : Double.toString(code),
+                    random.nextLong()));
+        documentCount++;
+      }
+    }
+
+    for (String prefix : List.of("", "'group', ")) {
+      for (String order : List.of("asc", "desc")) {
+        assertCompletePages(
+            "%s{'code': '%s'}, 'rank'".formatted(prefix, order),
+            documentCount,
+            MixedNumberPagingTest::formatNumber);
       }
     }
   }

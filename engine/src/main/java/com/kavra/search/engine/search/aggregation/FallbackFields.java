@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.aggregation;
 import com.kavra.search.engine.search.result.ValueFormat;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The aggregated fields that only some indices of a search map. The other indices use these
  * definitions, so that {@code missing}, bounds and keys have one meaning in all partial results. A
  * field that orders hits or composite buckets is listed if only some indices have widened it, or if
- * it has integers in only some.
+ * it has integers, or is a float, in only some.
  */
 public record FallbackFields(List<FieldMapping> fields) {
   public static final FallbackFields NONE = new FallbackFields(List.of());
@@ -83,7 +84,9 @@ public record FallbackFields(List<FieldMapping> fields) {
     if (!widened.isEmpty()) {
       return widened.size() == mappings.size() ? Stream.empty() : Stream.of(widened.getFirst());
     }
+    long floatCount = definitions.stream().filter(field -> field.type() == FieldType.FLOAT).count();
     return definitions.stream().anyMatch(field -> field.type().isIntegral())
+            || (floatCount > 0 && floatCount < definitions.size())
         ? definitions.stream()
             .filter(field -> ValueFormat.forField(field).kind() == ValueFormat.Kind.DECIMAL)
             .limit(1)

@@ -27,9 +27,9 @@ public final class NumericSortColumn implements FieldSortColumn {
   private final boolean hasMixedTypes;
 
   /**
-   * @param hasMixedTypes whether the field has integers in some indices of the search and fractions
-   *     in others. A value beyond 2^53 is then shown as a long, so that every index reads a cursor
-   *     as the same number.
+   * @param hasMixedTypes whether the field has integers, or is a float, in only some indices of the
+   *     search. A value beyond 2^53 is then shown as a long, so that every index reads a cursor as
+   *     the same number.
    */
   NumericSortColumn(FieldMapping field, SortKey.Field key, boolean hasMixedTypes) {
     this.hasMixedTypes = hasMixedTypes;
@@ -97,7 +97,7 @@ public final class NumericSortColumn implements FieldSortColumn {
       case FLOAT -> {
         double number = Double.parseDouble(text);
         SortValue.OfFloat rounded = new SortValue.OfFloat(Float.parseFloat(text));
-        yield rounded.getShownValue() == number || rounded.value() == number
+        yield rounded.getShownValue() == number || (!hasMixedTypes && rounded.value() == number)
             ? rounded
             : new SortValue.OfDouble(number);
       }

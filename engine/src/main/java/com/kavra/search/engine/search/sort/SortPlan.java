@@ -52,8 +52,8 @@ public record SortPlan(
   /**
    * Like {@link #compile(SearchRequest, QueryCompiler)}, for one of several indices.
    *
-   * @param hasMixedTypes accepts a field that has integers in only some indices of the search, or
-   *     that only some have widened
+   * @param hasMixedTypes accepts a field that has integers or is a float in only some indices of
+   *     the search, or that only some have widened
    */
   public static SortPlan compile(
       SearchRequest request, QueryCompiler compiler, Predicate<FieldMapping> hasMixedTypes) {
