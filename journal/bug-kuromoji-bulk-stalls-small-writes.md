@@ -23,6 +23,7 @@ A charge of 512 bytes a character in place of 128. Large documents were already 
 
 The recording holds up to 80 bytes for each character, 10 MB at the limit, outside the heap's accounts, for one document at a time. An entry can do half a budget more work.
 A small write can still wait for two such documents. Before feature version 5 it can still be deferred repeatedly.
+On a busy host, the slowest small write took 4.4 s with three nodes on 4 cores. On 3 cores that a test run shared, it took 8.9 s, against the reproduction's limit of 8.
 
 ## Test
 
