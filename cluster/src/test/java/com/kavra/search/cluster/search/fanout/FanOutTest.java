@@ -275,6 +275,24 @@ class FanOutTest {
     assertThat(coordinator.dispatcher.getMetrics().hedgedSubRequests().sum()).isPositive();
   }
 
+  /** {@link ReadDispatcher} repeats a read with a recorded hedge before it answers 413. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1000, true"})
+  void recordsAHedgeInTheScopeOfItsRead(long delayMillis, boolean expectsHedge) {
+    spreadOverDistinctNodes();
+    cluster.nodes.subList(0, 3).forEach(node -> node.sliceDelay = Duration.ofMillis(delayMillis));
+
+    CompletableFuture<Boolean> hasHedge =
+        coordinator.dispatcher.runRead(
+            TIMEOUT,
+            (scope, map) ->
+                coordinator
+                    .readIndex(scope, map, /* slicesPerShard= */ 1)
+                    .thenApply(_ -> scope.hasHedge()));
+
+    assertThat(cluster.simulator.waitFor(hasHedge)).isEqualTo(expectsHedge);
+  }
+
   /** Workers that take no task for 2 s count as blocked, which allows a second hedge. */
   @ParameterizedTest
   @CsvSource({"1900, 1", "10000, 2"})
