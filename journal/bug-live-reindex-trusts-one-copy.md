@@ -23,3 +23,5 @@ Rejected: repeating a read until two replicas agree, which need not end for a do
 **Cost.** Twice the reads of the source, whose effect on the duration is unmeasured. A round has at most 10,000 changes instead of 20,000. The task's node must reach two replicas of each shard.
 
 **Tests.** `DisputedReplicaScenarioTest`: `liveReindexDoesNotSwapInACopyThatDiffersOnlyBetweenItsComparisons`, `liveReindexCopiesNoDifferenceOfOneCopy` and `liveReindexIsCancelledIfItsTwoRunningCopiesDisagree`; `LiveReindexScenarioTest.documentThatChangesBetweenAllReadsIsCopied`.
+
+With three replicas, the older test of a round's barrier then passed without that barrier, as an independent reviewer (a model) found. `writeThatOnlyAMinorityHasAppliedIsCopied` uses five, and fails without it.
