@@ -37,14 +37,27 @@ and in how they compile a search, and the published schema selects the compilati
 
 ### Without a metadata majority
 
-A search still gets 503, and `SchemaStallScenarioTest.searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority` is expected to fail. These options were analysed, and none was built.
+Every search got 503. Now a search that means the same under both definitions skips the confirmation, because its result is right whether or not the change is published.
+`MappingExtensionCheck` requires all of this:
+
+- The change concerns one index, and only appends fields and objects that are not nested. Names, settings, analyzers and the feature version are equal.
+- The search addresses only that index, and has no suggestion or `more_like_this`.
+- With its alias filter, it consists of listed kinds of queries, sort keys and aggregations. They name, without a pattern, only published fields that gain no sub-field.
+
+A later change is published only once the shards have it, and they then refuse the search's epoch.
+
+`SchemaStallScenarioTest.searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority` passes with its body unchanged. `searchOfAPendingFieldFailsWithoutAMetadataMajority`,
+`noSearchPassesAnAliasRemovalThatFollowsAMappingChange` and `MappingExtensionCheckTest` show the limits, and `PendingSchemaSearchTest` compares the real engine's results under both mappings.
+
+Any other search still gets 503. That is necessary if it names a pending field. For a change of analyzers, settings or aliases, a widening, and parts such as highlights and `query_string`,
+the comparison is not built: `searchSucceedsWhileAnAnalyzerChangeIsStalledWithoutAMetadataMajority` is expected to fail. These options were analysed and not built:
 
 | Option | Why not |
 |---|---|
 | Skip the confirmation | The majority may be behind a cut, and have published the change. A search would then miss a field, or follow an alias, after the acknowledgement of its change. |
 | Use the pending definition once every shard has it | Nodes that reach the majority still use the published one, so two nodes would resolve one alias differently. |
 | Take a shard that still lacks the change, read after the last reply, as proof that it is unpublished | Correct, but it covers only a second fault of that shard. Shards apply a change without the metadata group, so usually all have it. |
-| Skip it for a search that means the same under both definitions | Correct, but needs a comparison of the resolved names and of the compiled search, with its field patterns. This is the option to try. |
+| Compile under both definitions and compare the plans | Would cover the remaining searches, but `CompiledSearch` has no equality, and a second compilation may have to build analyzers. |
 
 ## Cost
 

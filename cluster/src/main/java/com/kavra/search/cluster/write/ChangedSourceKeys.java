@@ -42,7 +42,7 @@ record ChangedSourceKeys(Set<String> keys) {
     }
     // The coordinator does not validate the document of a scripted upsert.
     return update.isScriptedUpsert()
-        || UpdateScript.decodeProgram(update.program()).getSourcePaths().stream()
+        || UpdateScript.decodeProgram(update.program()).resolveSourcePaths(update.params()).stream()
             .anyMatch(this::mayInclude);
   }
 

@@ -8,7 +8,9 @@ import com.kavra.search.model.document.InferenceContext;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.script.UpdateScript;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,12 @@ final class ChangedSourceKeysTest {
           {'color':{'type':'keyword'}} | ctx._source.color = 'red' | true
           {'color':{'type':'keyword'}} | ctx._source['color'] = 'red' | true
           {'color':{'type':'keyword'}} | ctx._source[params.key] = 'red' | true
+          {'color':{'type':'keyword'}} | ctx._source[params.other] = 1 | false
+          {'color':{'type':'keyword'}} | String key = params['other']; ctx._source[key]++ | false
+          {'color':{'type':'keyword'}} | def key = 'stock'; ctx._source[key] = 1 | false
+          {'color':{'type':'keyword'}} | def key = 'color'; ctx._source[key] = 1 | true
+          {'color':{'type':'keyword'}} | def key = 'stock'; key = 'color'; ctx._source[key] = 1 | true
+          {'color':{'type':'keyword'}} | params.other = 'color'; ctx._source[params.other] = 1 | true
           {'color':{'type':'keyword'}} | ctx._source.putAll(params) | true
           {'color':{'type':'keyword'}} | ctx._source = params | true
           {'color':{'type':'keyword'}} | def source = ctx._source; source.color = 'red' | true
@@ -65,7 +73,8 @@ final class ChangedSourceKeysTest {
         .mayBeSetByScript(
             new WriteAction.ScriptedUpdate(
                 UpdateScript.compileSource(script),
-                new byte[0],
+                ScriptRequest.create(script, Map.of("key", "color", "other", "stock"))
+                    .encodedParams(),
                 "{}".getBytes(UTF_8),
                 isScriptedUpsert,
                 /* returnsSource= */ false));

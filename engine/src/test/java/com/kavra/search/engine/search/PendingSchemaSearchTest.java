@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -74,6 +75,38 @@ final class PendingSchemaSearchTest {
       assertThat(runSearches(fixture)).containsExactlyElementsOf(expected);
       fixture.setPendingSchema(next, next);
       assertThat(runSearches(fixture)).containsExactlyElementsOf(expectedOfNext);
+    }
+  }
+
+  /** A coordinator that skips the confirmation may read documents that have the new fields. */
+  @Test
+  void searchOfPublishedFieldsHasTheSameResultUnderAnExtendedMapping(@TempDir Path directory)
+      throws IOException {
+    try (SearchFixture fixture =
+        new SearchFixture(
+            directory,
+            "{\"title\":{\"type\":\"text\"},\"offers\":{\"type\":\"nested\"}}",
+            "{}",
+            1_024,
+            2)) {
+      IndexSchema published =
+          extendSchema(
+              fixture.getSchema(), "{'dense':1,'sparse':1,'array':1,'offers':{'price':1}}");
+      IndexSchema next = extendSchema(published, "{'color':'green','size':{'width':1}}");
+      fixture.setPendingSchema(next, next);
+      SplittableRandom random = new SplittableRandom(1);
+      fixture.addDocuments(
+          IntStream.range(0, 3_000)
+              .mapToObj(
+                  number ->
+                      "{\"color\":\"green\",\"size\":{\"width\":%d},%s"
+                          .formatted(number, drawDocument(random, number).substring(1)))
+              .toArray(String[]::new));
+      List<List<?>> expected = runSearches(fixture);
+
+      fixture.setPendingSchema(published, next);
+
+      assertThat(runSearches(fixture)).containsExactlyElementsOf(expected);
     }
   }
 

@@ -77,6 +77,22 @@ public final class UpdateScript {
     return sourcePaths;
   }
 
+  /**
+   * Like {@link #getSourcePaths}, but also resolves the keys that are constant for {@code
+   * encodedParams}. For coordinators only: what a log entry does must not depend on it.
+   */
+  public List<List<String>> resolveSourcePaths(byte[] encodedParams) {
+    if (sourcePaths.stream().noneMatch(List::isEmpty)) {
+      return sourcePaths;
+    }
+    ScriptNode root =
+        ConstantKeys.substituteKeys(
+            program.root(),
+            PARAMS_SLOT,
+            () -> ScriptValues.asMap(ValueCodec.readValue(new BinaryReader(encodedParams))));
+    return AccessedPaths.listPaths(root, SOURCE_SLOT);
+  }
+
   /** Returns a source with only the JSON scalars {@code literals}, at {@link #getSourcePaths}. */
   public Map<String, @Nullable Object> createPartialSource(List<String> literals) {
     Map<String, @Nullable Object> source = new LinkedHashMap<>();

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.NodeClient.createIndexRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.createScriptRequest;
 import static com.kavra.search.simulation.scenario.NodeClient.parseJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.AliasAction;
@@ -18,6 +19,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -259,14 +261,25 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the coordinator cannot tell which values a script stores under a computed key",
-      withExceptions = AssertionError.class)
   void scriptWithAComputedKeySucceedsWhileAnExplicitMappingIsStalled() {
     client.executeBulk(createIndexRequest(INDEX, "a", "{'value':1001}"));
     var _ = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
     simulator.runFor(Duration.ofMillis(200));
     String script = "def key = 'value'; ctx._source[key] = 1003";
+
+    assertThat(client.executeBulk(createScriptRequest(INDEX, "a", script))).containsExactly(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the coordinator cannot resolve a key that a script reads from the document",
+      withExceptions = AssertionError.class)
+  void scriptWithAKeyFromTheDocumentSucceedsWhileAnExplicitMappingIsStalled() {
+    simulator.waitFor(controller.getAdmin().putMapping(INDEX, parseJson("{'dynamic': false}")));
+    client.executeBulk(createIndexRequest(INDEX, "a", "{'key':'value','value':1001}"));
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.PUBLICATION);
+    simulator.runFor(Duration.ofMillis(200));
+    String script = "ctx._source[ctx._source.key] = 1003";
 
     assertThat(client.executeBulk(createScriptRequest(INDEX, "a", script))).containsExactly(200);
   }
@@ -279,13 +292,33 @@ final class SchemaStallScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a metadata majority can confirm that the change is still unpublished",
-      withExceptions = AssertionError.class)
   void searchSucceedsWhileAChangeIsStalledWithoutAMetadataMajority() {
     var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
 
     assertSearchSucceedsWithoutAMetadataMajority();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a metadata majority can confirm that the change is still unpublished",
+      withExceptions = AssertionError.class)
+  void searchSucceedsWhileAnAnalyzerChangeIsStalledWithoutAMetadataMajority() {
+    var _ = stallChange(() -> startChange(Kind.ANALYZER), Step.APPLYING_ON_THE_LAST_SHARD);
+
+    assertSearchSucceedsWithoutAMetadataMajority();
+  }
+
+  /** The majority could be behind a network partition, and have published the field. */
+  @Test
+  void searchOfAPendingFieldFailsWithoutAMetadataMajority() {
+    var _ = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
+    long expectedCount = client.countDocuments(INDEX);
+    suspendMetadataMajority();
+    ParsedSearch search =
+        ParsedSearch.parse("{\"query\":{\"exists\":{\"field\":\"color\"}}}".getBytes(UTF_8));
+
+    assertThat(client.awaitStatus(client.getSearchService().search(INDEX, search))).isEqualTo(503);
+    assertThat(client.countDocuments(INDEX)).isEqualTo(expectedCount);
   }
 
   @Test
@@ -294,6 +327,12 @@ final class SchemaStallScenarioTest {
   }
 
   private void assertSearchSucceedsWithoutAMetadataMajority() {
+    suspendMetadataMajority();
+
+    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
+  }
+
+  private void suspendMetadataMajority() {
     var _ =
         cluster
             .getNetwork()
@@ -303,8 +342,6 @@ final class SchemaStallScenarioTest {
                             || message.typeName().equals("group.applied_indexes"))
                         && message.body().toString().contains(MetadataReplica.GROUP_ID.toString()));
     simulator.runFor(Duration.ofSeconds(5));
-
-    assertThat(client.awaitStatus(client.startSearch(INDEX))).isEqualTo(200);
   }
 
   @ParameterizedTest
@@ -346,6 +383,25 @@ final class SchemaStallScenarioTest {
     }
     client.holdPolls();
     stall.release();
+    simulator.waitUntil(() -> cluster.getIndex().aliases().isEmpty());
+
+    assertThat(client.node().getMap().getSchemaChanges()).isNotEmpty();
+    assertThat(client.awaitStatus(client.startSearch("live"))).isEqualTo(404);
+  }
+
+  @Test
+  void noSearchPassesAnAliasRemovalThatFollowsAMappingChange() {
+    simulator.waitFor(
+        controller
+            .getAdmin()
+            .updateAliases(List.of(new AliasAction(AliasAction.Type.ADD, INDEX, "live"))));
+    Hold stall = stallChange(() -> startChange(Kind.MAPPING), Step.APPLYING_ON_THE_LAST_SHARD);
+    assertThat(client.awaitStatus(client.startSearch("live"))).isEqualTo(200);
+    client.holdPolls();
+    stall.release();
+    controller
+        .getAdmin()
+        .updateAliases(List.of(new AliasAction(AliasAction.Type.REMOVE, INDEX, "live")));
     simulator.waitUntil(() -> cluster.getIndex().aliases().isEmpty());
 
     assertThat(client.node().getMap().getSchemaChanges()).isNotEmpty();

@@ -4,6 +4,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.SearchRequest;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Lets one {@link FanOut} read the shards that have applied a change of their index which is not
  * published, such as a stalled alias swap. A shard cannot know whether a change is published, so
  * the result counts only once the metadata group has confirmed, after the last reply, that it is
- * not. No reply then contains a write that followed the publication. Confined to its {@link
- * ReadScope}.
+ * not. No reply then contains a write that followed the publication. A search that passes {@link
+ * MappingExtensionCheck} has the same result either way, and needs no confirmation. Confined to its
+ * {@link ReadScope}.
  */
 final class PendingEpochReads {
   private final Set<PendingPartitions> selectedSets = new HashSet<>();
@@ -39,6 +41,13 @@ final class PendingEpochReads {
             && !(map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
                 && next.isReadableSuccessorOf(index.schema())))) {
       throw new StaleSchemaException(index);
+    }
+    SearchRequest search = scope.findSingleIndexSearch();
+    if (keepsPublishedEpoch
+        && search != null
+        && MappingExtensionCheck.isSearchUnaffected(
+            search, index, map.findSchemaChange(index.id()).orElseThrow())) {
+      confirmation = CompletableFuture.completedFuture(null);
     }
   }
 

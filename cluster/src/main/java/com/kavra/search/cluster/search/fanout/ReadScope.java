@@ -14,6 +14,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.transport.MessageType;
@@ -73,6 +74,7 @@ public final class ReadScope implements Executor {
   private final SilencedPeers silencedPeers = new SilencedPeers();
   private final Map<IndexId, SearchThrottle> passedThrottles = new HashMap<>();
   private boolean hasCompletedRound;
+  private volatile @Nullable SearchRequest singleIndexSearch;
   private @Nullable Thread ownerThread;
 
   @GuardedBy("this")
@@ -141,6 +143,18 @@ public final class ReadScope implements Executor {
     if (throttle != null) {
       throttle.recordRefusal();
     }
+  }
+
+  /**
+   * Declares that the result of the current attempt depends on the schema of its only index through
+   * {@code request} alone, or with null that this is unknown. See {@link PendingEpochReads}.
+   */
+  public void setSingleIndexSearch(@Nullable SearchRequest request) {
+    singleIndexSearch = request;
+  }
+
+  @Nullable SearchRequest findSingleIndexSearch() {
+    return singleIndexSearch;
   }
 
   void recordCompletedRound() {

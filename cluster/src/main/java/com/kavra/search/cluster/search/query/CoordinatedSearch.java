@@ -24,6 +24,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeReference;
+import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,6 +141,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return compileSearch(scope, map, metadata)
         .thenCompose(
             compiled -> {
+              scope.setSingleIndexSearch(findSingleIndexSearch(compiled));
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
               for (int i = 0; i < compiled.size(); i++) {
                 pending.add(prepareIndex(scope, getPlan(map, metadata, i), compiled.get(i)));
@@ -164,6 +166,16 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(
             searches ->
                 compiler.compileSearch(scope, target, search, searches::get, metadata, nowMillis));
+  }
+
+  /** Suggestions and {@code more_like_this} read fields that the compiled request does not name. */
+  private @Nullable SearchRequest findSingleIndexSearch(List<SearchCompiler.IndexSearch> compiled) {
+    return compiled.size() == 1
+            && pointInTime == null
+            && search.suggestions().isEmpty()
+            && search.moreLikeThisClauses().isEmpty()
+        ? compiled.getFirst().compiled().getRequest()
+        : null;
   }
 
   private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) {
