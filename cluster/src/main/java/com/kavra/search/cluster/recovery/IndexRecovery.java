@@ -24,6 +24,7 @@ import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.SchemaChange;
 import com.kavra.search.model.cluster.ShardInfo;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,8 +40,8 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>{@link ShardSuspension} suspends the survivor of each lost shard: it then serves no request
  *       and takes part in no move.
- *   <li>Moves into shards without a copy or without their files are reclaimed, and {@link
- *       MapRepair} corrects the map.
+ *   <li>Moves into shards without a copy or without their files are reclaimed, {@link ImportMerge}
+ *       completes the unfinished imports, and {@link MapRepair} corrects the map.
  *   <li>{@link DuplicateRemoval} removes the revived ids that a later generation holds.
  *   <li>{@link ShardRepair} gives each survivor the partitions of that map, and resumes it.
  * </ol>
@@ -58,6 +59,7 @@ final class IndexRecovery {
   private final IndexId indexId;
   private final SortedMap<ShardId, LostGroup> lostGroups = new TreeMap<>();
   private final SortedMap<ShardId, Survivor> survivors = new TreeMap<>();
+  private final Set<MoveId> mergedMoves = new HashSet<>();
   private Set<ShardId> incompleteOwners = Set.of();
   private Map<ShardId, List<ShardCommand>> importCommands = Map.of();
   private boolean hasIncompleteImport;
@@ -198,6 +200,23 @@ final class IndexRecovery {
     if (!moveTargets.isEmpty() && !survey.map().isBeingDeleted(indexId)) {
       hasSuspendedMoveTargets = true;
       return markShardsSuspended(moveTargets);
+    }
+
+    // The merge precedes the repair of the map, after which the source's copy may be dropped.
+    Optional<ImportMerge> merge =
+        survey.listImportMerges().stream()
+            .filter(candidate -> !mergedMoves.contains(candidate.move()))
+            .findFirst();
+    if (merge.isPresent()) {
+      return merge
+          .get()
+          .mergeChanges(shardClient)
+          .thenComposeAsync(
+              _ -> {
+                mergedMoves.add(merge.get().move());
+                return repairIndex();
+              },
+              groups.environment().executor());
     }
 
     IndexRepair repair = MapRepair.planRepair(survey);

@@ -1,15 +1,19 @@
 package com.kavra.search.cluster.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.kavra.search.cluster.recovery.RecoveryMessages.DuplicateCheck;
 import com.kavra.search.cluster.recovery.RecoveryMessages.PartitionCopy;
+import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult.PartitionContent;
 import com.kavra.search.cluster.shard.protocol.CommandResult.ShardContent;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -87,6 +91,62 @@ record IndexShardStates(
                             .computeIfAbsent(partition.id(), _ -> new ArrayList<>())
                             .add(new Copy(shardId, lostShards.contains(shardId), partition))));
     return copies;
+  }
+
+  /**
+   * Returns the suspended copy of the source, if {@code target} is a suspended import that is ahead
+   * of it in the same move. Each of the two may then hold writes that the other lacks.
+   */
+  private Optional<Copy> findLaggingSource(Copy target, List<Copy> copies) {
+    if (!target.isSuspended()
+        || target.getPhase() != PartitionPhase.IMPORTING
+        || target.isActivatedWithoutFiles()
+        || !target.content().isComplete()) {
+      return Optional.empty();
+    }
+    return copies.stream()
+        .filter(
+            source ->
+                source.isSuspended()
+                    && source.content().isComplete()
+                    && source
+                        .getState()
+                        .isInPhase(PartitionPhase.EXPORTING, target.getState().epoch())
+                    && source.content().nextSequenceNumber()
+                        < target.content().nextSequenceNumber())
+        .findFirst();
+  }
+
+  private boolean canMerge(Copy source, Copy target) {
+    return Stream.of(source, target)
+        .map(copy -> requireNonNull(contents.get(copy.shardId())).schema().featureVersion())
+        .allMatch(version -> version.isAtLeast(FeatureVersion.V5));
+  }
+
+  /**
+   * Returns whether {@code copy} may lack writes of its source among {@code copies}, which no
+   * {@link ImportMerge} can add before feature version 5.
+   */
+  boolean isUnmergeableImport(Copy copy, List<Copy> copies) {
+    return findLaggingSource(copy, copies).filter(source -> !canMerge(source, copy)).isPresent();
+  }
+
+  List<ImportMerge> listImportMerges() {
+    List<ImportMerge> merges = new ArrayList<>();
+    for (List<Copy> copies : groupCopiesByPartition().values()) {
+      for (Copy target : copies) {
+        findLaggingSource(target, copies)
+            .filter(source -> canMerge(source, target))
+            .map(
+                source ->
+                    new ImportMerge(
+                        new MoveId(target.content().id(), target.getState().epoch()),
+                        locateCopy(source).shard(),
+                        locateCopy(target).shard()))
+            .ifPresent(merges::add);
+      }
+    }
+    return merges;
   }
 
   IndexShardStates withLostShard(ShardId shardId) {

@@ -243,6 +243,7 @@ final class MapRepair {
                         copy ->
                             copy.isSuspended()
                                 && !needsUnlistedMove(mappedOwner, copy)
+                                && !survey.isUnmergeableImport(copy, copies)
                                 && (!reopenableShards.contains(mappedOwner)
                                     || hasCompletedUnknownMove(copy)))
                     .max(

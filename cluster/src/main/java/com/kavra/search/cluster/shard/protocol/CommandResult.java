@@ -59,6 +59,15 @@ public sealed interface CommandResult extends EntryResult {
    */
   record FoundIds(List<String> ids, @Nullable ShardLocation successor) implements CommandResult {}
 
+  /**
+   * One batch of the documents that have changed during a move.
+   *
+   * @param encodedStates as in {@link ChangeBatch}; empty if no change remains
+   * @param endSequenceNumber exclusive
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record Changes(byte[] encodedStates, long endSequenceNumber) implements CommandResult {}
+
   /** Where a move stands in the source's log. */
   record SourceState(MovePhase phase) implements CommandResult {}
 

@@ -137,6 +137,19 @@ public sealed interface ShardCommand {
   /** Removes documents and tombstones, if the shard is suspended. */
   record RemoveIds(PartitionId partition, List<String> ids) implements RecoveryCommand {}
 
+  /**
+   * Changes nothing. Results in the {@link CommandResult.Changes} of the outgoing {@code move} from
+   * {@code firstSequenceNumber} on. Since feature version 5.
+   */
+  record ReadChanges(MoveId move, long firstSequenceNumber) implements RecoveryCommand {}
+
+  /**
+   * Stores each state whose {@code _seq_no} exceeds that of its id, if the shard is suspended and
+   * importing {@code move}. Since feature version 5.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record MergeChanges(MoveId move, byte[] encodedStates) implements RecoveryCommand {}
+
   /** Skips the {@code _seq_no}s that the target may have used, if {@code move} is fenced. */
   record SkipSequenceNumbers(MoveId move) implements RecoveryCommand {}
 

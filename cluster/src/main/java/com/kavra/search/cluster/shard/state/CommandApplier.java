@@ -78,7 +78,7 @@ final class CommandApplier {
         }
         yield moveApplier.applyTargetCommand(step, version);
       }
-      case ShardCommand.RecoveryCommand step -> recoveryApplier.applyCommand(step);
+      case ShardCommand.RecoveryCommand step -> recoveryApplier.applyCommand(step, version);
       case ShardCommand.ComparisonCommand step ->
           runAction(() -> comparisonApplier.applyCommand(step));
     };

@@ -8,12 +8,16 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,9 @@ final class RecoveryApplier {
   /** The skipped numbers repeat after this many lineages, to stay within a generation's 2^34. */
   private static final int LINEAGE_PERIOD = 8;
 
+  /** A larger batch is a single document, which also fits one log entry. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
   private final ShardMetadata metadata;
   private final ShardEngine engine;
 
@@ -38,7 +45,7 @@ final class RecoveryApplier {
     this.engine = engine;
   }
 
-  CommandResult applyCommand(ShardCommand.RecoveryCommand command) {
+  CommandResult applyCommand(ShardCommand.RecoveryCommand command, FeatureVersion version) {
     return switch (command) {
       case ShardCommand.DescribeShard _ -> describeShard();
       case ShardCommand.FindIds find -> findIds(find.partition(), find.ids());
@@ -46,6 +53,11 @@ final class RecoveryApplier {
         if (metadata.isIndexDeleted()) {
           engine.removeIds(remove.partition(), remove.ids());
         }
+        yield new CommandResult.Done();
+      }
+      case ShardCommand.ReadChanges read -> readChanges(read.move(), read.firstSequenceNumber());
+      case ShardCommand.MergeChanges merge -> {
+        mergeChanges(merge.move(), merge.encodedStates(), version);
         yield new CommandResult.Done();
       }
       case ShardCommand.SkipSequenceNumbers(MoveId move) -> {
@@ -145,6 +157,47 @@ final class RecoveryApplier {
         partitions,
         metadata.hasSessionIdleSince(Long.MAX_VALUE),
         metadata.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !metadata.isIndexDeleted());
+  }
+
+  private CommandResult readChanges(MoveId move, long firstSequenceNumber) {
+    BinaryWriter states = new BinaryWriter();
+    long endSequenceNumber = firstSequenceNumber;
+    OutgoingMove outgoing = metadata.findOutgoingMove(move.partition());
+    if (outgoing != null && outgoing.getId().equals(move)) {
+      for (Map.Entry<Long, String> change : outgoing.getChangedIds(firstSequenceNumber)) {
+        // It is null if an interrupted recovery has removed the id as a duplicate.
+        DocumentState state = engine.getDocumentState(move.partition(), change.getValue());
+        if (state != null) {
+          int sourceBytes = state.source() == null ? 0 : state.source().length;
+          if (states.getSize() > 0 && states.getSize() + sourceBytes > MAX_BATCH_BYTES) {
+            break;
+          }
+          DocumentState.CODEC.write(states, state);
+        }
+        endSequenceNumber = change.getKey() + 1;
+      }
+    }
+    return new CommandResult.Changes(states.toByteArray(), endSequenceNumber);
+  }
+
+  /** No tombstone expires during a move, so an id without a state has had no later write. */
+  private void mergeChanges(MoveId move, byte[] encodedStates, FeatureVersion version) {
+    PartitionId partition = move.partition();
+    if (!metadata.isIndexDeleted()
+        || !metadata
+            .getPartitions()
+            .getState(partition)
+            .isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+      return;
+    }
+    BinaryReader reader = new BinaryReader(encodedStates);
+    while (reader.getRemainingBytes() > 0) {
+      DocumentState state = DocumentState.CODEC.read(reader);
+      DocumentState current = engine.getDocumentState(partition, state.id());
+      if (current == null || current.sequenceNumber() < state.sequenceNumber()) {
+        engine.putDocumentState(partition, state, version);
+      }
+    }
   }
 
   private CommandResult findIds(PartitionId partition, List<String> ids) {
