@@ -93,9 +93,22 @@ final class MixedNumberPagingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"double, asc", "double, desc", "float, asc", "float, desc"})
-  void compositePagesHaveEachBucketOnce(String floatingType, String order) throws IOException {
-    int documentCount = createIndicesWithLargeCodes(floatingType);
+  @CsvSource({
+    "double, asc, false",
+    "double, desc, false",
+    "float, asc, false",
+    "float, desc, false",
+    "double, asc, true",
+    "double, desc, true",
+    "float, asc, true",
+    "float, desc, true"
+  })
+  void compositePagesHaveEachBucketOnce(String floatingType, String order, boolean sendsStrings)
+      throws IOException {
+    int documentCount = createIndicesWithLargeCodes(floatingType) + 2;
+    addDocument(indices.getFirst(), /* code= */ 5, /* rank= */ 1);
+    indices.getLast().addDocuments("{\"code\": 5.99, \"group\": 0, \"rank\": 0}");
+    String quote = sendsStrings ? "'" : "";
     String sources =
         "'sources': [{'code': {'terms': {'field': 'code', 'order': '%s'}}}, {'rank': {'terms': {'field': 'rank'}}}]"
             .formatted(order);
@@ -108,7 +121,7 @@ final class MixedNumberPagingTest {
       page =
           readCompositePage(
               "%s, 'after': {'code': %s, 'rank': %s}"
-                  .formatted(sources, formatNumber(after.get(0)), formatNumber(after.get(1))));
+                  .formatted(sources, quote + formatNumber(after.get(0)) + quote, formatNumber(after.get(1))));
     }
 
     assertThat(keys).hasSize(documentCount).doesNotHaveDuplicates();

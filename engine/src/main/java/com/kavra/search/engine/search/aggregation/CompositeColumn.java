@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.google.common.primitives.Doubles;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
@@ -71,6 +72,12 @@ final class CompositeColumn {
   SortValue parseKey(
       @Nullable Scalar after, Aggregation aggregation, FeatureVersion version, long nowMillis) {
     boolean isDate = values.format().kind() == ValueFormat.Kind.DATE;
+    if (hasMixedTypes
+        && !isDate
+        && !values.field().type().hasTerms()
+        && after instanceof Scalar.Text text) {
+      return parseKey(parseNumber(text), aggregation, nowMillis);
+    }
     return parseKey(
         after != null && isDate && version.isAtLeast(FeatureVersion.V5)
             ? restoreJsonType(after)
@@ -121,6 +128,16 @@ final class CompositeColumn {
     }
     Long millis = Longs.tryParse(date.asText());
     return millis == null ? date : new Scalar.Integral(millis);
+  }
+
+  /** Returns the number in {@code key}, which may be of another index's type, or else the key. */
+  private static Scalar parseNumber(Scalar.Text key) {
+    Long integer = Longs.tryParse(key.value());
+    if (integer != null) {
+      return new Scalar.Integral(integer);
+    }
+    Double number = Doubles.tryParse(key.value());
+    return number != null && Double.isFinite(number) ? new Scalar.Decimal(number) : key;
   }
 
   void startLeaf(LeafContext context) {
