@@ -51,10 +51,11 @@ final class PendingBulk {
   static final int PARTIAL_CHANGE_THRESHOLD = 16;
 
   /**
-   * A request ends this long after its start if its client has disconnected. That client may have
-   * sent it to another node, and later writes after it, which a late attempt would overwrite.
+   * A request whose client has disconnected ends once no write of its chunk has finished for this
+   * long, and at the default timeout. That client may have sent it to another node, and later
+   * writes after it, which a late attempt would overwrite.
    */
-  private static final long DISCONNECTED_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long DISCONNECTED_STALL_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final List<PendingWrite> writes;
   private final long deadlineNanos;
@@ -76,6 +77,8 @@ final class PendingBulk {
 
   private boolean isPaced;
   private long chunkStartNanos;
+  private long progressNanos;
+  private boolean hasExpiredEarly;
   private @Nullable CompletableFuture<Void> pacedChunkEnd;
   private int partialChangeCount;
   private @Nullable Long orderingDeadlineNanos;
@@ -107,9 +110,12 @@ final class PendingBulk {
   }
 
   boolean isExpired(long nowNanos) {
-    return nowNanos - deadlineNanos >= 0
-        || (nowNanos - getStartNanos() >= DISCONNECTED_TIMEOUT_NANOS
-            && isDisconnected.getAsBoolean());
+    if (!hasExpiredEarly && isDisconnected.getAsBoolean()) {
+      hasExpiredEarly =
+          (unfinishedCount > 0 && nowNanos - progressNanos >= DISCONNECTED_STALL_NANOS)
+              || nowNanos - getStartNanos() >= WriteCoordinator.DEFAULT_TIMEOUT.toNanos();
+    }
+    return hasExpiredEarly || nowNanos - deadlineNanos >= 0;
   }
 
   private long getStartNanos() {
@@ -222,6 +228,7 @@ final class PendingBulk {
       }
       unsentBytes -= chunkBytes;
       chunkStartNanos = context.executor().getMonotonicNanos();
+      progressNanos = chunkStartNanos;
       if (isPaced) {
         pacedChunkEnd = new CompletableFuture<>();
         context.pacer().watchChunk(pacedChunkEnd);
@@ -235,8 +242,11 @@ final class PendingBulk {
   /** Records that {@code count} more writes of the current chunk have their outcome. */
   void markFinished(int count) {
     unfinishedCount -= count;
-    if (count > 0 && progress != null) {
-      progress.complete(null);
+    if (count > 0) {
+      progressNanos = context.executor().getMonotonicNanos();
+      if (progress != null) {
+        progress.complete(null);
+      }
     }
     if (count == 0 || unfinishedCount > 0) {
       return;

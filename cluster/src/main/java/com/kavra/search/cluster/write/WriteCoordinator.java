@@ -136,8 +136,8 @@ public final class WriteCoordinator {
   }
 
   /**
-   * A write gets 403 if its name resolves to an index outside {@code indexScope}. The timeout is at
-   * most 2 s once {@code isDisconnected}, which any thread may call, returns true.
+   * A write gets 403 if its name resolves to an index outside {@code indexScope}. Once {@code
+   * isDisconnected} returns true, a stall of 2 s or {@link #DEFAULT_TIMEOUT} ends the request.
    */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests,

@@ -121,7 +121,10 @@ final class MixedNumberPagingTest {
       page =
           readCompositePage(
               "%s, 'after': {'code': %s, 'rank': %s}"
-                  .formatted(sources, quote + formatNumber(after.get(0)) + quote, formatNumber(after.get(1))));
+                  .formatted(
+                      sources,
+                      quote + formatNumber(after.get(0)) + quote,
+                      formatNumber(after.get(1))));
     }
 
     assertThat(keys).hasSize(documentCount).doesNotHaveDuplicates();

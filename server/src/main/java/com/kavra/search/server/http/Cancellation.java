@@ -11,9 +11,19 @@ public final class Cancellation {
   private final List<Future<?>> futures = new ArrayList<>(1);
 
   private volatile boolean isCancelled;
+  private volatile boolean isDisconnected;
 
   public boolean isCancelled() {
     return isCancelled;
+  }
+
+  /** Also true for a pipelined write that starts after its connection has closed. */
+  public boolean isDisconnected() {
+    return isDisconnected || isCancelled;
+  }
+
+  public void markDisconnected() {
+    isDisconnected = true;
   }
 
   public void add(Future<?> future) {

@@ -175,7 +175,7 @@ public final class RestRequest {
   }
 
   public boolean isDisconnected() {
-    return cancellation.isCancelled();
+    return cancellation.isDisconnected();
   }
 
   /** Cancels {@code future} if the client disconnects before it has the response. */

@@ -3,23 +3,26 @@ package com.kavra.search.simulation.scenario;
 import static com.kavra.search.simulation.scenario.ShopFixture.ALIAS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.cluster.IndexScope;
+import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client gives up on a coordinator, and sends its writes and later ones to another. */
 final class DisconnectedWriteScenarioTest {
-  private final ShopFixture shop = ShopFixture.start(/* seed= */ 1, /* nodeCount= */ 3);
+  private ShopFixture shop;
 
   @ParameterizedTest
   @CsvSource({"0, 3", "1, 3", "2, 3", "0, 30", "1, 30", "2, 30"})
   void cutOffCoordinatorOverwritesNoLaterWrite(int nodeIndex, int clientTimeoutSeconds) {
-    createIndex();
+    startCluster(WriteSettings.DEFAULT.maxChunkBytes());
     SimulatedNode coordinator = shop.cluster.getNodes().get(nodeIndex);
     shop.cluster.isolateNode(coordinator);
     long disconnectNanos =
@@ -34,16 +37,29 @@ final class DisconnectedWriteScenarioTest {
     assertValues(3);
   }
 
-  @Test
-  void writesOfADisconnectedClientApplyWithoutAFault() {
-    createIndex();
+  /** With one write in each chunk, the request takes several seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void writesOfADisconnectedClientApplyWithoutAFault(int chunkBytes) {
+    startCluster(chunkBytes);
+    shop.cluster.getNetwork().setMinDelay(Duration.ofMillis(80));
 
     startWrites(shop.client.node(), () -> true);
 
     assertValues(2);
   }
 
-  private void createIndex() {
+  private void startCluster(int chunkBytes) {
+    WriteSettings defaults = WriteSettings.DEFAULT;
+    WriteSettings settings =
+        new WriteSettings(defaults.maxPendingBytes(), chunkBytes, defaults.batchDelay());
+    shop =
+        new ShopFixture(
+            NodeClient.connectToController(
+                SimulatedCluster.start(
+                    /* seed= */ 1,
+                    /* nodeCount= */ 3,
+                    SimulationSettings.DEFAULT.withWrite(settings))));
     shop.createIndex("listings", /* shardCount= */ 3, /* replicaCount= */ 2, ALIAS);
     shop.cluster.waitUntilSettled();
     shop.cluster

@@ -1,8 +1,8 @@
 package com.kavra.search.engine.search.aggregation;
 
-import com.google.common.primitives.Doubles;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;

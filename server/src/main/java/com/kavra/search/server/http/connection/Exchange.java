@@ -102,6 +102,11 @@ final class Exchange {
     cancellation.cancelAll();
   }
 
+  /** Records that this exchange starts after its connection has closed. */
+  void markDisconnected() {
+    cancellation.markDisconnected();
+  }
+
   /** Runs the handler. */
   void start() {
     patternBytes = head.target().length() + (isReadOnly() ? (long) body.getLength() : 0);

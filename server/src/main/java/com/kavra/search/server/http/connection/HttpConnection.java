@@ -218,6 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       } else if (request.exchange != null
           && !request.exchange.isReadOnly()
           && request != incomplete) {
+        request.exchange.markDisconnected();
         disconnectedWrites.add(request);
       } else {
         request.memoryAccount.close();

@@ -51,6 +51,7 @@ class HttpServerTest {
   private final BlockingQueue<CompletableFuture<RestResponse>> started =
       new LinkedBlockingQueue<>();
 
+  private volatile boolean wasLastStartDisconnected;
   private final ResponseCounts responseCounts = new ResponseCounts();
   private MemoryBudget budget = new MemoryBudget(MAX_BODY_BYTES * 21L / 10);
   private HttpServer server;
@@ -210,6 +211,7 @@ class HttpServerTest {
     assertThat(takeStarted().complete(createText("second"))).isTrue();
     await().until(() -> budget.getUsedBytes() == 0);
     assertThat(started).isEmpty();
+    assertThat(wasLastStartDisconnected).isTrue();
   }
 
   @Test
@@ -522,6 +524,7 @@ class HttpServerTest {
   }
 
   private CompletableFuture<RestResponse> startDeferred(RestRequest request) {
+    wasLastStartDisconnected = request.isDisconnected();
     CompletableFuture<RestResponse> response =
         request.cancelOnDisconnect(new CompletableFuture<>());
     started.add(response);
