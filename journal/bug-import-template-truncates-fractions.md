@@ -14,5 +14,5 @@ A first attempt let text that the source field rejects make the target `text`; t
 **Cost.** Widening a template's type needs an `admin` key, as widening an inferred type does.
 
 **Tests.** `ImportEquivalenceIT` compares generated imports with one `_bulk`; `-Dimport.case.count` runs more seeds. Its first version differed from the fixed importer in 3 of 200 cases
-without a fault of the importer: the JSON type of a CSV cell depends on its field, and a bulk does not look ahead for fractions in the target of a template's `copy_to`. The generator
+without a fault of the importer: the JSON type of a CSV cell depends on its field, and a bulk [did not look ahead](bug-bulk-misses-fractions-of-template-copy-to.md) for fractions in the target of a template's `copy_to`. The generator
 now keeps that target out of the templates, and `ImportMappingTest.unmappedCopyTargetHoldsTheValuesOfEverySource` covers it.

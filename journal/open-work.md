@@ -4,7 +4,7 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 ## Lost data and wrong answers
 
-- Leads that no tester has tried: a bulk whose template adds a `copy_to` target may not look ahead for its fractions; a superseded attempt may cancel a healthy live reindex; a leader of 0.4.0 that takes over a move skips the check for late fields;
+- Leads that no tester has tried: a superseded attempt may cancel a healthy live reindex; a leader of 0.4.0 that takes over a move skips the check for late fields;
   `SyncRecord` may trust a disk from before its admission; a crash between a checkpoint's installation and the reset of the log may leave a disk unproven; `SilencedPeers` may give 429 with two of five copies paused; `SourceRetention` polls with a message that reads the unapplied log.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 

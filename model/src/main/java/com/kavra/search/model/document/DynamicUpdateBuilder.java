@@ -1,5 +1,7 @@
 package com.kavra.search.model.document;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.collect.Maps;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
@@ -17,8 +19,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -133,8 +137,22 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
     changeUpdate(builder -> builder.addField(field));
   }
 
+  /**
+   * From version 5 on, includes the unmapped {@code copy_to} targets that a template gives them.
+   */
   Set<String> getFractionalPaths() {
-    return Maps.filterValues(addedPaths, Boolean::booleanValue).keySet();
+    Set<String> paths = Maps.filterValues(addedPaths, Boolean::booleanValue).keySet();
+    Mapping added = paths.isEmpty() || !version.isAtLeast(FeatureVersion.V5) ? null : build();
+    if (added == null) {
+      return paths;
+    }
+    Stream<String> targets =
+        paths.stream()
+            .map(added::findField)
+            .filter(Objects::nonNull)
+            .flatMap(field -> field.options().getCopyTargets().stream())
+            .filter(target -> mapping.findField(target) == null);
+    return Stream.concat(paths.stream(), targets).collect(toImmutableSet());
   }
 
   @Override

@@ -198,6 +198,22 @@ final class InferenceContextTest {
         .containsExactly(false, true, false);
   }
 
+  /**
+   * Below version 5, replicas of release 0.4.0 must infer the same fields from stored documents.
+   */
+  @ParameterizedTest
+  @CsvSource({"V4, LONG", "V5, DOUBLE"})
+  void targetOfATemplatesCopyHasTheFractionsOfItsSource(
+      FeatureVersion version, FieldType expectedType) {
+    Mapping mapping = parseTemplate("'match':'price','mapping':{'type':'double','copy_to':'all'}");
+    InferenceContext inference = new InferenceContext(100, version);
+
+    inference.scanDocument(mapping, "{\"price\": 5.5}".getBytes(UTF_8));
+    Mapping extended = inference.extendMapping(mapping, "{\"price\": 5}".getBytes(UTF_8));
+
+    assertThat(extended.findField("all").type()).isEqualTo(expectedType);
+  }
+
   private static Mapping parseTemplate(String members) {
     return MappingParser.parse(
         Json.MAPPER.readTree(
