@@ -24,7 +24,6 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 
 - **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 9 to 11% 429s, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
-- Add the fixtures of format 5, once no format changes any more: `bin/test --long StoredFormatGeneratorIT`.
 - The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
 - Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, clients that resend scripts after a killed coordinator, searches during a stalled finalization, shedding since its last changes, and the limits on tasks and uploads that end nodes.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
