@@ -80,6 +80,7 @@ public final class MemoryEngine implements ShardEngine {
       TreeBasedTable.create();
 
   private byte[] sourcePadding = {};
+  private Predicate<String> isPadded = _ -> true;
   private long metadataShareBytes = Long.MAX_VALUE;
   private boolean isBufferFull;
   private boolean isTombstoneLimitReached;
@@ -493,7 +494,7 @@ public final class MemoryEngine implements ShardEngine {
   @Override
   public DocumentState getDocumentState(PartitionId partition, String id) {
     DocumentState state = getPartition(partition).states().get(id);
-    if (sourcePadding.length == 0 || state == null || state.isTombstone()) {
+    if (sourcePadding.length == 0 || state == null || state.isTombstone() || !isPadded.test(id)) {
       return state;
     }
     return new DocumentState(
@@ -507,6 +508,12 @@ public final class MemoryEngine implements ShardEngine {
   /** Makes the sources that a move reads longer, beyond what a simulated disk could store. */
   public void setSourcePadding(int byteCount) {
     sourcePadding = " ".repeat(byteCount).getBytes(UTF_8);
+  }
+
+  /** Like {@link #setSourcePadding(int)}, for the document {@code id} alone. */
+  public void setSourcePadding(int byteCount, String id) {
+    setSourcePadding(byteCount);
+    isPadded = id::equals;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.kavra.search.simulation.scenario;
 
+import com.kavra.search.simulation.engine.MemoryEngine;
+import com.kavra.search.replication.ReplicatedGroup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +54,7 @@ final class NewestCopyRecoveryTest {
   private static final int DOCUMENTS_PER_STEP = 3;
   private static final int RANDOM_WRITE_ID_COUNT = 40;
 
+  private int sourcePaddingBytes;
   private final Set<ShardId> stoppedShards = new HashSet<>();
   private final List<Hold> activationHolds = new ArrayList<>();
   private SimulatedCluster cluster;
@@ -126,6 +129,14 @@ final class NewestCopyRecoveryTest {
     assertWritesAreKept(/* seed= */ 1, FeatureVersion.V4, /* includesImport= */ true);
   }
 
+  /** Release 0.1.0 let updates grow a document to any size. */
+  @Test
+  void changeThatExceedsALogEntryIsMergedInParts() {
+    sourcePaddingBytes = ReplicatedGroup.MAX_COMMAND_BYTES;
+
+    assertWritesAreKept(/* seed= */ 1, FeatureVersion.V5, /* includesImport= */ true);
+  }
+
   private void assertWritesAreKept(int seed, FeatureVersion version, boolean includesImport) {
     startCluster(
         seed, SimulationSettings.DEFAULT.withFeatureVersion(version).withDiskBytes(1L << 30));
@@ -174,6 +185,20 @@ final class NewestCopyRecoveryTest {
                           Comparator.comparingLong(DocumentState::sequenceNumber))));
     }
 
+    if (sourcePaddingBytes > 0) {
+      Map<String, DocumentState> imported = readStates(getEngine(target), ids);
+      String missingId =
+          ids.stream()
+              .filter(id -> expectedStates.containsKey(id) && !expectedStates.get(id).isTombstone())
+              .filter(
+                  id ->
+                      !imported.containsKey(id)
+                          || imported.get(id).sequenceNumber()
+                              < expectedStates.get(id).sequenceNumber())
+              .findFirst()
+              .orElseThrow();
+      ((MemoryEngine) getEngine(source)).setSourcePadding(sourcePaddingBytes, missingId);
+    }
     loseMajorityAndRecover(entries, /* losesEveryShard= */ seed % 2 == 0);
 
     runForSeconds(3);

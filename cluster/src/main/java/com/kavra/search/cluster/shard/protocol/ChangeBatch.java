@@ -24,6 +24,10 @@ public record ChangeBatch(
   }
 
   public int computeChecksum() {
+    return computeChecksum(encodedStates);
+  }
+
+  public static int computeChecksum(byte[] encodedStates) {
     return Hashing.crc32c().hashBytes(encodedStates).asInt();
   }
 }

@@ -198,19 +198,16 @@ final class MoveApplier {
     if (!canApplyChanges(part.move(), part.changes())) {
       return;
     }
-    List<byte[]> parts = metadata.getChangeParts(part.move().partition());
-    if (part.partIndex() > parts.size()) {
-      return;
-    }
-    parts.subList(part.partIndex(), parts.size()).clear();
-    parts.add(part.changes().encodedStates());
-    if (parts.size() == part.partCount()) {
-      ChangeBatch changes =
-          part.changes().withEncodedStates(Bytes.concat(parts.toArray(byte[][]::new)));
-      parts.clear();
-      if (changes.computeChecksum() == part.checksum()) {
-        applyChanges(part.move().partition(), changes, version);
-      }
+    PartitionId partition = part.move().partition();
+    byte[] states =
+        metadata.addChangePart(
+            partition,
+            part.changes().encodedStates(),
+            part.partIndex(),
+            part.partCount(),
+            part.checksum());
+    if (states != null) {
+      applyChanges(partition, part.changes().withEncodedStates(states), version);
     }
   }
 

@@ -34,7 +34,7 @@ final class RecoveryApplier {
   /** The skipped numbers repeat after this many lineages, to stay within a generation's 2^34. */
   private static final int LINEAGE_PERIOD = 8;
 
-  /** A larger batch is a single document, which also fits one log entry. */
+  /** A larger batch is a single document. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final ShardMetadata metadata;
@@ -57,7 +57,7 @@ final class RecoveryApplier {
       }
       case ShardCommand.ReadChanges read -> readChanges(read.move(), read.firstSequenceNumber());
       case ShardCommand.MergeChanges merge -> {
-        mergeChanges(merge.move(), merge.encodedStates(), version);
+        mergeChanges(merge, version);
         yield new CommandResult.Done();
       }
       case ShardCommand.SkipSequenceNumbers(MoveId move) -> {
@@ -181,13 +181,24 @@ final class RecoveryApplier {
   }
 
   /** No tombstone expires during a move, so an id without a state has had no later write. */
-  private void mergeChanges(MoveId move, byte[] encodedStates, FeatureVersion version) {
+  private void mergeChanges(ShardCommand.MergeChanges merge, FeatureVersion version) {
+    MoveId move = merge.move();
     PartitionId partition = move.partition();
     if (!metadata.isIndexDeleted()
         || !metadata
             .getPartitions()
             .getState(partition)
             .isInPhase(PartitionPhase.IMPORTING, move.epoch())) {
+      return;
+    }
+    byte[] encodedStates =
+        metadata.addChangePart(
+            partition,
+            merge.encodedStates(),
+            merge.partIndex(),
+            merge.partCount(),
+            merge.checksum());
+    if (encodedStates == null) {
       return;
     }
     BinaryReader reader = new BinaryReader(encodedStates);

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
+import com.google.common.primitives.Bytes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -261,9 +263,24 @@ public final class ShardMetadata {
         .removeIf(partition -> partitions.getState(partition).phase() != PartitionPhase.IMPORTING);
   }
 
-  /** Returns the parts of a large change that an importing partition has received. Modifiable. */
-  List<byte[]> getChangeParts(PartitionId partition) {
-    return changeParts.get(partition);
+  /**
+   * Stores a part of a large change for an importing partition. Returns the whole change if that was
+   * its last part and {@code checksum} matches, and otherwise null.
+   */
+  byte @Nullable [] addChangePart(
+      PartitionId partition, byte[] part, int partIndex, int partCount, int checksum) {
+    List<byte[]> parts = changeParts.get(partition);
+    if (partIndex > parts.size()) {
+      return null;
+    }
+    parts.subList(partIndex, parts.size()).clear();
+    parts.add(part);
+    if (parts.size() != partCount) {
+      return null;
+    }
+    byte[] states = Bytes.concat(parts.toArray(byte[][]::new));
+    parts.clear();
+    return ChangeBatch.computeChecksum(states) == checksum ? states : null;
   }
 
   void putPartitionState(PartitionId partition, PartitionState state) {
