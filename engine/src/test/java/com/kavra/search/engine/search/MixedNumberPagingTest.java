@@ -130,6 +130,18 @@ final class MixedNumberPagingTest {
     assertThat(keys).hasSize(documentCount).doesNotHaveDuplicates();
   }
 
+  @Test
+  void compositeKeyInAStringMayExceedTheRangeOfOneIndex() throws IOException {
+    addDocument(createIndex("integer", FeatureVersion.LATEST), /* code= */ 5, /* rank= */ 1);
+    addDocument(createIndex("long", FeatureVersion.LATEST), 3_000_000_001L, /* rank= */ 2);
+
+    assertThat(
+            readCompositePage(
+                "'sources': [{'code': {'terms': {'field': 'code'}}}], 'after': {'code': '3000000000'}"))
+        .extracting(AggregationResult.Bucket::key)
+        .containsExactly(new SortValue.OfTuple(List.of(new SortValue.OfLong(3_000_000_001L))));
+  }
+
   /** Returns the number of documents, each of which has a rank of its own. */
   private int createIndicesWithLargeCodes(String floatingType) throws IOException {
     SplittableRandom random = new SplittableRandom(1);

@@ -72,8 +72,9 @@ final class CompositeColumn {
   SortValue parseKey(
       @Nullable Scalar after, Aggregation aggregation, FeatureVersion version, long nowMillis) {
     boolean isDate = values.format().kind() == ValueFormat.Kind.DATE;
-    if (hasMixedTypes
+    if (version.isAtLeast(FeatureVersion.V5)
         && !isDate
+        && !values.isUnmapped()
         && !values.field().type().hasTerms()
         && after instanceof Scalar.Text text) {
       return parseKey(parseNumber(text), aggregation, nowMillis);
