@@ -1,13 +1,13 @@
 package com.kavra.search.cluster.recovery;
 
-import com.kavra.search.replication.ReplicatedGroup;
-import com.kavra.search.cluster.shard.protocol.ChangeBatch;
-import java.util.Arrays;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.replication.ReplicatedGroup;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
 /**

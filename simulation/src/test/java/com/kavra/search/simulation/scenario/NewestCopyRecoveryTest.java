@@ -1,7 +1,5 @@
 package com.kavra.search.simulation.scenario;
 
-import com.kavra.search.simulation.engine.MemoryEngine;
-import com.kavra.search.replication.ReplicatedGroup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +16,14 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Message;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.Listing;
+import com.kavra.search.simulation.engine.MemoryEngine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

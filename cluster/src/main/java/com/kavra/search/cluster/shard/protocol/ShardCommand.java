@@ -145,11 +145,12 @@ public sealed interface ShardCommand {
 
   /**
    * Stores each state whose {@code _seq_no} exceeds that of its id, if the shard is suspended and
-   * importing {@code move}. The states come in parts, as with {@link ApplyChangePart}. Since feature
-   * version 5.
+   * importing {@code move}. The states come in parts, as with {@link ApplyChangePart}. Since
+   * feature version 5.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  record MergeChanges(MoveId move, byte[] encodedStates, int partIndex, int partCount, int checksum) implements RecoveryCommand {}
+  record MergeChanges(MoveId move, byte[] encodedStates, int partIndex, int partCount, int checksum)
+      implements RecoveryCommand {}
 
   /** Skips the {@code _seq_no}s that the target may have used, if {@code move} is fenced. */
   record SkipSequenceNumbers(MoveId move) implements RecoveryCommand {}

@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Bytes;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;

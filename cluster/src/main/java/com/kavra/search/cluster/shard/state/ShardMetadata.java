@@ -1,19 +1,19 @@
 package com.kavra.search.cluster.shard.state;
 
-import com.kavra.search.cluster.shard.protocol.ChangeBatch;
-import com.google.common.primitives.Bytes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.primitives.Bytes;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MovePhase;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
+import com.kavra.search.cluster.shard.protocol.ChangeBatch;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
 import com.kavra.search.cluster.shard.protocol.JobReceipts;
@@ -264,8 +264,8 @@ public final class ShardMetadata {
   }
 
   /**
-   * Stores a part of a large change for an importing partition. Returns the whole change if that was
-   * its last part and {@code checksum} matches, and otherwise null.
+   * Stores a part of a large change for an importing partition. Returns the whole change if that
+   * was its last part and {@code checksum} matches, and otherwise null.
    */
   byte @Nullable [] addChangePart(
       PartitionId partition, byte[] part, int partIndex, int partCount, int checksum) {

@@ -102,6 +102,10 @@ final class Exchange {
     cancellation.cancelAll();
   }
 
+  boolean isCancelled() {
+    return cancellation.isCancelled();
+  }
+
   /** Records that this exchange starts after its connection has closed. */
   void markDisconnected() {
     cancellation.markDisconnected();

@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -537,11 +538,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void completeRequest(PendingRequest request, FullHttpResponse response) {
     boolean wasAborted = request.exchange == null;
+    boolean wasCancelled = request.exchange == null || request.exchange.isCancelled();
     request.exchange = null;
     if (wasAborted || !channel.isActive()) {
+      boolean hasFailed =
+          !wasCancelled && response.status().codeClass() == HttpStatusClass.SERVER_ERROR;
       response.release();
       request.memoryAccount.close();
-      disconnectedWrites.remove(request);
+      if (disconnectedWrites.remove(request) && hasFailed) {
+        // Each of them would wait for the same fault, and the last could overwrite later writes.
+        disconnectedWrites.forEach(later -> later.memoryAccount.close());
+        disconnectedWrites.clear();
+      }
       startDisconnectedWrite();
       return;
     }

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.scheduler.memory.MemoryAccount;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.http.AccessPolicy;
@@ -195,6 +196,19 @@ class HttpServerTest {
     connection.close();
 
     await().until(response::isCancelled);
+  }
+
+  @Test
+  void failedWriteOfAClosedConnectionEndsItsLaterWrites() throws Exception {
+    connection.send(formatHead("GET /read") + formatJsonRequest("POST /write", "{}").repeat(3));
+    CompletableFuture<RestResponse> read = takeStarted();
+    connection.close();
+    await().until(read::isCancelled);
+
+    takeStarted().completeExceptionally(ErrorType.UNAVAILABLE.createException("no leader"));
+
+    await().until(() -> budget.getUsedBytes() == 0 || !started.isEmpty());
+    assertThat(started).isEmpty();
   }
 
   @Test
