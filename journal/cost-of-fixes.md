@@ -219,3 +219,17 @@ The same command and kind of machine, for the commit "Give the held script a new
 The bulk load stored 45,528, 47,400 and 44,479 listings a second before, and 49,065, 48,473 and 46,539 after. In the last run at 18,000, 0.3% of the writes got 429.
 
 A search takes 29 to 34% more CPU by the medians. **At 18,000 a second the nodes now refuse searches that the earlier commit answered, and p99 is no better.** We did not separate the new polls from the earlier shedding.
+
+### The release
+
+The same command and kind of machine, for commit ad9a76eb. The later commits change recoveries, composite keys and closed connections.
+
+| Searches a second | Release | Search p50, ms | Search p99, ms | Searches with 429, % | Write p99, ms | CPU a search, µs | Of that on shards |
+|---|---|---|---|---|---|---|---|
+| 12,000 | 0.4.0 | 1.7, 1.2, 1.9 | 9.3, 6.0, 8.8 | 0 | 22.0, 14.4, 20.4 | 678, 624, 694 | 268, 234, 278 |
+| 12,000 | 0.5.0 | 6.6, 2.6, 2.7 | 21.2, 11.0, 12.3 | 0 | 24.3, 16.5, 16.8 | 797, 746, 753 | 407, 342, 340 |
+| 18,000 | 0.4.0 | 4.4, 4.7, 1,810 | 17, 131, 2,212 | 0, 1.4, 0.9 | 25.5, 42.8, 145 | 554, 589, 698 | 256, 271, 328 |
+| 18,000 | 0.5.0 | 29.3, 8.2, 13.8 | 100, 23, 135 | 12.9, 0, 4.5 | 37.6, 24.1, 34.0 | 734, 576, 654 | 399, 318, 352 |
+
+Every answer check passed. A search takes 11% more CPU by the medians, at both rates, and each release held 18,000 in one of three runs.
+The host was not quiet, and that favoured 0.5.0: the virtual cores waited 32, 4 and 74 s in the runs of 0.4.0, and 25, 0.4 and 1.4 s in the others. So this does not show that the cost has fallen from a third.

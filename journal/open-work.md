@@ -1,11 +1,13 @@
 # Open work
 
-What 0.5.0 still needs, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
+What is left after release 0.5.0, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
 
 ## Lost data and wrong answers
 
-- Leads that no tester has tried: a superseded attempt may cancel a healthy live reindex; a leader of 0.4.0 that takes over a move skips the check for late fields;
-  `SyncRecord` may trust a disk from before its admission; a crash between a checkpoint's installation and the reset of the log may leave a disk unproven; `SilencedPeers` may give 429 with two of five copies paused; `SourceRetention` polls with a message that reads the unapplied log.
+- Leads that no tester has tried, for recoveries: `MetadataMemoryLimiter` may abort the move of a suspended survivor, which leaves `ImportMerge` nothing to copy. A survivor with a damaged checkpoint is not merged. A late duplicate of a first part can void the merge of a document over 15 MB.
+  No test covers a recovery of the metadata group beside a search that skips its confirmation. A second crash inside `LogStore.open` may leave a disk unproven.
+- Other leads: a takeover during the fence may let a superseded attempt cancel a live reindex. A leader of 0.4.0 that takes over a move skips the check for late fields. `SourceRetention` polls with a message that reads the unapplied log.
+  An aggregated `float` field that one index lacks counts as mixed, so a cursor with a float's exact digits is not rounded. The importer changes the text of `1E+5` and `-0.0` under some templates.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health
@@ -20,12 +22,12 @@ What 0.5.0 still needs, most urgent first. The README's [known issues](../README
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed three times. Its estimate of twice the size for an imported partition is not measured.
 
-## Before the release
+## Costs and gaps of the release
 
-- **Scored searches cost [29 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job misses 50 ms and gets 9 to 11% 429s, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
+- **Scored searches cost [11 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job mostly misses 50 ms, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
-- The [long runs](fault-testing.md#release-050) precede later fixes, and need a repeat on the final code. The controls of the reproductions have not run.
-- Untried by testers: the swap that keeps its source as `replaced-by-task-ID`, clients that resend scripts after a killed coordinator, searches during a stalled finalization, shedding since its last changes, and the limits on tasks and uploads that end nodes.
+- Most [long runs](fault-testing.md#release-050) precede the last three fixes.
+- Untried by testers: the limits on tasks and uploads that end nodes, overload in a cluster of mixed releases, and Kafka Connect under faults. Spring Data did not finish six saves within 60 s through a cut-off node, for an unknown reason.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
 - Weaker tests: Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
