@@ -130,6 +130,50 @@ final class MixedNumberPagingTest {
     assertThat(keys).hasSize(documentCount).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"float, double", "double, float"})
+  void missingValueOfAnUnmappedFieldHasOneMeaning(String type, String unmappedType)
+      throws IOException {
+    createIndicesWithUnmappedCode(type, /* code= */ "1500000.25");
+
+    for (String order : List.of("asc", "desc")) {
+      assertCompletePages(
+          "{'code': {'order': '%s', 'unmapped_type': '%s', 'missing': 1500000.25}}, 'rank'"
+              .formatted(order, unmappedType),
+          4,
+          MixedNumberPagingTest::formatNumber);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unmapped long does not make a float field mixed",
+      withExceptions = AssertionError.class)
+  void floatOfTheHighestLongIsPagedBesideAnUnmappedLong() throws IOException {
+    createIndicesWithUnmappedCode("float", Long.toString(Long.MAX_VALUE));
+
+    for (String order : List.of("'asc'", "'desc', 'missing': '_first'")) {
+      assertCompletePages(
+          "{'code': {'order': %s, 'unmapped_type': 'long'}}, 'rank'".formatted(order),
+          4,
+          MixedNumberPagingTest::formatNumber);
+    }
+  }
+
+  private void createIndicesWithUnmappedCode(String type, String code) throws IOException {
+    SearchFixture mapped = createIndex(type, FeatureVersion.LATEST);
+    SearchFixture unmapped =
+        new SearchFixture(
+            Files.createDirectory(directory.resolve("unmapped")),
+            "{\"rank\": {\"type\": \"long\"}}",
+            "{}");
+    indices.add(unmapped);
+    for (int rank = 0; rank < 4; rank += 2) {
+      mapped.addDocuments("{\"code\": %s, \"rank\": %d}".formatted(code, rank));
+      unmapped.addDocuments("{\"rank\": %d}".formatted(rank + 1));
+    }
+  }
+
   @Test
   void compositeKeyInAStringMayExceedTheRangeOfOneIndex() throws IOException {
     addDocument(createIndex("integer", FeatureVersion.LATEST), /* code= */ 5, /* rank= */ 1);

@@ -42,9 +42,12 @@ public record FallbackFields(List<FieldMapping> fields) {
                     streamFieldNames(request.aggregations())
                         .distinct()
                         .flatMap(name -> selectDefinition(name, mappings)),
-                    streamOrderFields(request.sort(), request.aggregations())
-                        .distinct()
-                        .flatMap(name -> selectMixedField(name, mappings)))
+                    Stream.concat(
+                        streamOrderFields(request.sort(), request.aggregations())
+                            .distinct()
+                            .flatMap(name -> selectMixedField(name, mappings)),
+                        request.sort().stream()
+                            .flatMap(key -> selectMixedByUnmappedType(key, mappings))))
                 .toList());
   }
 
@@ -91,6 +94,23 @@ public record FallbackFields(List<FieldMapping> fields) {
             .filter(field -> ValueFormat.forField(field).kind() == ValueFormat.Kind.DECIMAL)
             .limit(1)
         : Stream.empty();
+  }
+
+  /** An index that lacks the field gives {@code missing} the precision of {@code unmapped_type}. */
+  private static Stream<FieldMapping> selectMixedByUnmappedType(
+      SortKey key, List<Mapping> mappings) {
+    if (!(key instanceof SortKey.Field field)
+        || field.missingValue() == null
+        || field.unmappedType() == null
+        || mappings.stream().allMatch(mapping -> mapping.findField(field.field()) != null)) {
+      return Stream.empty();
+    }
+    boolean isUnmappedFloat = FieldType.FLOAT.toString().equals(field.unmappedType());
+    return mappings.stream()
+        .map(mapping -> mapping.findField(field.field()))
+        .filter(Objects::nonNull)
+        .filter(definition -> (definition.type() == FieldType.FLOAT) != isUnmappedFloat)
+        .limit(1);
   }
 
   private static Stream<String> streamOrderFields(
