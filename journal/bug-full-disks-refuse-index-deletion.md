@@ -13,6 +13,6 @@ Deleting the file as soon as the disk is full would need no message, but whateve
 
 **Failed attempts.** Without the wait, the request failed before the stopped replicas had opened again. With 8 MiB, which is two blocks in the simulation, one of two seeds still failed.
 
-**Cost.** 16 MiB on each node, and one message to each node for a deletion. `remove_index` in an alias request does not free the file. It takes no space on a file system that compresses.
+**Cost.** 16 MiB on each node, which a repair can no longer use, and one message to each node for a deletion. `remove_index` in an alias request does not free the file. It takes no space on a file system that compresses.
 
 **Test.** `DiskSpaceScenarioTest.indexIsDeletedFromDisksWithoutAFreeByte`. Three real nodes on full disks answered 503 before, and now 200 within 4 s, also after a restart on those disks.

@@ -417,7 +417,7 @@ All 167 ran, several at a time, and 157 passed: 132 on a5e19217, and 25 on ddb4d
 
 ## Release 0.5.0
 
-All runs shared one machine with other tests, at a load of up to 110 on 32 cores. None is of the final code.
+All runs shared one machine with other tests, at a load of up to 110 on 32 cores.
 
 | Code | Run | Result |
 |---|---|---|
@@ -430,3 +430,18 @@ All runs shared one machine with other tests, at a load of up to 110 on 32 cores
 | 51dc63d1 | The 150 scripts of the bugs of 0.4.0 | All passed |
 | 51dc63d1 | All tests | `RequestLimitsIT.everyEndpointIsBounded` failed, since its only `_reindex` got 500. That copies the first 100 of 3,000 documents, and one with a random id is too large for the dynamic mapping of the copy. Copying such a document gave the same answer. The test now also sends a plain `_reindex`, as for the other endpoints. |
 | Various | Seven histories of independent testers and fixers | Six had no violation; one of them took 119.6 s to settle. The seventh did not settle within 120 s at a load over 100, and had six reports that the tester attributed to the checker, which mishandles a 500 before a later item of the same id. |
+
+### The release candidates
+
+These ran at a load of up to 150 on 32 cores. The only product change after b230d103 concerns sorts with `unmapped_type` and `missing`.
+
+| Code | Run | Result |
+|---|---|---|
+| 44b11725 | The four long cases of `FaultToleranceIT`, with seed 4 and 40 faults where that is an option, including power losses | Passed |
+| 44b11725 | `SnapshotFaultIT`, `JobFaultIT`, `LostMajorityIT`, `ToolsIT` without Python, `MixedDigestIT`, `StoppedShardUpgradeIT`, `RetainedHeapIT`, `StockDecrementIT`, `DeliberateBugTest`, `CombinedSimulationTest`, `LastingFaultTest` with 200 seeds and `TightClusterTest` with 100 | Passed. `IcecatClientIT` was skipped. |
+| 44b11725, ad9a76eb | `RollingUpgradeIT`: six times from 0.4.0, five from 0.3.0, and once from an unfinalized 0.4.0 | Passed, and no old node refused a write |
+| b230d103 | `AllAccountsIT` | Passed five times of five |
+| b230d103 | The 150 scripts of the bugs of 0.4.0 | All passed |
+| b230d103 | The 163 scripts of earlier bugs | Two failed. One is the expelled majority. The other repairs a copy of 183 MiB, with its margin, on a disk of 200, which no longer fits beside the [deletion reserve](bug-full-disks-refuse-index-deletion.md). It passed with 218; nobody else has checked that change. |
+| Before 44b11725 | The 312 controls of those scripts | Two did not pass. In one, a [killed joiner's lease](bug-hung-joiner-fills-source-disks.md#fix) took its source below the disk reserve; a repeat passed. The other twice filled its disks too far in its set-up, and passed when it stopped 50 MiB earlier. |
+| 7b53cb68, 540dcbf2 | Four histories of independent testers, one across an upgrade | No safety violation. The upgrade twice missed the two minutes on saturated cores, green but still rebalancing. |

@@ -27,7 +27,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 
 - **Scored searches cost [11 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job mostly misses 50 ms, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
-- Most [long runs](fault-testing.md#release-050) precede the last three fixes.
+- Most [long runs](fault-testing.md#release-050) precede the last four fixes.
 - Untried by testers: the limits on tasks and uploads that end nodes, overload in a cluster of mixed releases, and Kafka Connect under faults. Spring Data did not finish six saves within 60 s through a cut-off node, for an unknown reason.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
 - Weaker tests: Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
