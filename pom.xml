@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.kavra.search</groupId>
   <artifactId>kavra-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Kavra Search</name>
   <description>A distributed real-time search engine.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.kavra.search</groupId>
     <artifactId>kavra-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kavra-client</artifactId>
   <description>A blocking REST client for the command, the benchmark and the tests.</description>

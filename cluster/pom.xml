@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.kavra.search</groupId>
     <artifactId>kavra-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kavra-cluster</artifactId>
   <description>Shard state machine, moves, rollover, controller, planner and coordinators.</description>

@@ -77,7 +77,7 @@ spec:
             matchLabels: {app: kavra}
       containers:
         - name: kavra
-          image: kavra-search:0.5.0
+          image: kavra-search:0.6.0
           env:
             - name: KAVRA_NODE_NAME
               valueFrom:

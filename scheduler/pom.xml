@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.kavra.search</groupId>
     <artifactId>kavra-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kavra-scheduler</artifactId>
   <description>Search workers, priority classes and serial executors.</description>

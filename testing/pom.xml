@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.kavra.search</groupId>
     <artifactId>kavra-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>kavra-testing</artifactId>
   <description>File fault injection for the tests of the other modules. Not part of a release.</description>

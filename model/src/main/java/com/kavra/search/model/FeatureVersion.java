@@ -24,10 +24,11 @@ public enum FeatureVersion {
   V2("0.2.0"),
   V3("0.3.0"),
   V4("0.4.0"),
-  V5("0.5.0");
+  V5("0.5.0"),
+  V6("0.6.0");
 
   /** The version of this release, with which a new cluster starts. */
-  public static final FeatureVersion LATEST = V5;
+  public static final FeatureVersion LATEST = V6;
 
   /** The version of a cluster map, schema or peer that states none. */
   public static final FeatureVersion IMPLICIT = V3;

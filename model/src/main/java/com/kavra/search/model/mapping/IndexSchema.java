@@ -101,12 +101,12 @@ public record IndexSchema(
   /**
    * Returns whether this is the epoch after {@code previous}, and a search that is compiled under
    * that one can read a shard with this schema. Fields keep their ordinals and index-time analyzers
-   * in every change. The versions up to 5 differ in which writes they accept and in how they
+   * in every change. The versions up to 6 differ in which writes they accept and in how they
    * compile a search, but a mapping stores a value in the same way under each.
    */
   public boolean isReadableSuccessorOf(IndexSchema previous) {
     return epoch == previous.epoch + 1
-        && (featureVersion == previous.featureVersion || featureVersion == FeatureVersion.V5);
+        && (featureVersion == previous.featureVersion || featureVersion.isAtLeast(FeatureVersion.V5));
   }
 
   /** Returns the schema of a new index. Keeps the epoch, as {@link #withFeatureVersion} does. */

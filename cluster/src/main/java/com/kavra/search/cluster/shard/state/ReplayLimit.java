@@ -79,7 +79,7 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
     return switch (version) {
       case V1 -> allowsVersion1;
       case V2 -> index <= lastVersion2Index;
-      case V3, V4, V5 -> true;
+      case V3, V4, V5, V6 -> true;
     };
   }
 

@@ -60,7 +60,7 @@ public final class PartitionCounters {
         switch (entryVersion) {
           case V1 -> LateFields.UNKNOWN;
           case V2 -> lateFields.resolveForWrite(mapping, nextSequenceNumber);
-          case V3, V4, V5 ->
+          case V3, V4, V5, V6 ->
               lateFields.adoptVersion3Rules(mapping, nextSequenceNumber, documentCount > 0);
         };
   }
