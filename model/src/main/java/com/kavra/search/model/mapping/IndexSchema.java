@@ -106,7 +106,8 @@ public record IndexSchema(
    */
   public boolean isReadableSuccessorOf(IndexSchema previous) {
     return epoch == previous.epoch + 1
-        && (featureVersion == previous.featureVersion || featureVersion.isAtLeast(FeatureVersion.V5));
+        && (featureVersion == previous.featureVersion
+            || featureVersion.isAtLeast(FeatureVersion.V5));
   }
 
   /** Returns the schema of a new index. Keeps the epoch, as {@link #withFeatureVersion} does. */
