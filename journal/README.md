@@ -25,6 +25,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [A quarter of the target on separate machines](quarter-size.md)
 - [Where the time goes, beside the limit of the hardware](where-the-time-goes.md)
 - [The run on 40 machines](forty-machines.md)
+- [Release 0.5.0 at full size](full-size-of-release-050.md)
 - [Power loss on separate machines](power-loss.md)
 - [Bottlenecks that appeared with scale](scale-bottlenecks.md)
 - [What limits the main job over minutes](sustained-rate.md)

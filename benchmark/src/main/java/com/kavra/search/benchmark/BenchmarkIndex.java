@@ -111,7 +111,11 @@ final class BenchmarkIndex {
         path,
         "{\"settings\":%s,\"mappings\":%s}"
             .formatted(Json.MAPPER.writeValueAsString(settings), Listing.MAPPINGS_JSON));
-    waitUntilHealthy();
+    // Among 160 machines one is nearly always slow, which keeps the health yellow.
+    client.fetchBody(
+        "GET",
+        configuration == Configuration.FULL_SIZE ? SERVING_HEALTH_PATH : SETTLED_HEALTH_PATH,
+        "");
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark.load;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -7,6 +9,8 @@ import com.kavra.search.benchmark.http.ClusterClient;
 import com.kavra.search.benchmark.workload.Listing;
 import com.kavra.search.benchmark.workload.ListingGenerator;
 import com.kavra.search.benchmark.workload.Update;
+import com.kavra.search.client.RestResponse;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +31,9 @@ public final class BulkLoader {
   private static final int MAX_CONCURRENCY = 64;
   private static final int MAX_ATTEMPTS = 600;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** The updates that must be sent again, and the start of the response or the I/O error. */
+  private record Attempt(List<Update> retries, String summary) {}
 
   private final ClusterClient client;
   private final String path;
@@ -87,37 +94,53 @@ public final class BulkLoader {
     }
   }
 
-  /** Applies {@code batch} in one request, and retries the items that were refused. */
+  /** Applies {@code batch} in one request, and retries the items that were refused or lost. */
   public void sendBatch(List<Update> batch) {
-    List<Update> remaining = sendOnce(batch);
-    for (int attempt = 1; !remaining.isEmpty(); attempt++) {
-      if (attempt == MAX_ATTEMPTS) {
-        throw new IllegalStateException(
-            "%s was not stored in %d attempts".formatted(remaining.getFirst().getId(), attempt));
-      }
+    Attempt attempt = sendOnce(batch);
+    for (int attemptCount = 1; !attempt.retries().isEmpty(); attemptCount++) {
+      checkState(
+          attemptCount < MAX_ATTEMPTS,
+          "%s was not stored in %s attempts: %s",
+          attempt.retries().getFirst().getId(),
+          attemptCount,
+          attempt.summary());
       Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      remaining = sendOnce(remaining);
+      attempt = sendOnce(attempt.retries());
     }
   }
 
-  /** Returns the updates that must be sent again. */
-  private List<Update> sendOnce(List<Update> updates) {
+  private Attempt sendOnce(List<Update> updates) {
     StringBuilder body = new StringBuilder(BATCH_SIZE * 1_100);
     updates.forEach(update -> update.appendBulkLines(body));
-    byte[] response = client.fetchBody("POST", path, body.toString());
+    RestResponse restResponse;
+    try {
+      restResponse = client.sendRequest("POST", path, body.toString());
+    } catch (UncheckedIOException e) {
+      return new Attempt(updates, e.toString());
+    }
+    String summary = Ascii.truncate(restResponse.body(), 1_000, "...");
+    if (isTransientFailure(restResponse.status())) {
+      return new Attempt(updates, summary);
+    }
+    checkState(
+        restResponse.isSuccess(), "POST %s returned %s: %s", path, restResponse.status(), summary);
+    byte[] response = restResponse.body().getBytes(StandardCharsets.UTF_8);
     List<WriteOutcome> outcomes = WriteOutcome.parseBulkResponse(response, updates.size());
     List<Update> retries = new ArrayList<>();
     for (int item = 0; item < updates.size(); item++) {
       Update update = updates.get(item);
       int status = outcomes.get(item).status();
-      if (status == 429 || status >= 500) {
+      if (isTransientFailure(status)) {
         retries.add(update);
       } else if (status >= 300 && !(status == 404 && update instanceof Update.Delete)) {
-        String text = Ascii.truncate(new String(response, StandardCharsets.UTF_8), 1_000, "...");
         throw new IllegalStateException(
-            "bulk item %s returned %d: %s".formatted(update.getId(), status, text));
+            "bulk item %s returned %d: %s".formatted(update.getId(), status, summary));
       }
     }
-    return retries;
+    return new Attempt(retries, summary);
+  }
+
+  private static boolean isTransientFailure(int status) {
+    return status == 429 || status >= 500;
   }
 }
