@@ -11,4 +11,4 @@ it was null or empty, a price update left the copy out of a target that had othe
 
 **Cost.** Such a document is analysed once more after each late field, even if it has the copy.
 
-**Test.** `LateFieldsTest.copyOfAValueThatTheLateFieldIgnoresIsIndexed`.
+**Test.** `UnindexedFieldStateTest.copyOfAValueThatTheLateFieldIgnoresIsIndexed`.

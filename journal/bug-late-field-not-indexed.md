@@ -4,7 +4,7 @@
 
 **How it showed.** Under `dynamic: false_allow_templates`, or for a `null` whose field was later mapped with `null_value`, a price update left the field unindexed.
 
-**Cause.** `LateFields` assumed that only `dynamic: false` leaves values unmapped.
+**Cause.** `UnindexedFieldState` assumed that only `dynamic: false` leaves values unmapped.
 
 **Fix.** It also considers `false_allow_templates`, and a new field with `null_value` or `copy_to`. The resulting reads count against an entry's budget, so
 a partition adopts the rules at its first write of version 3, and the manifest (version 4) records that.
@@ -15,4 +15,4 @@ a partition adopts the rules at its first write of version 3, and the manifest (
 
 **Elsewhere.** On nodes, a late `null_value` is indexed by an update, also one that a move passes to `putState`.
 
-**Test.** `LateFieldsTest.valueThatAnyModeLeftUnmappedIsIndexedByAVersion3Update`, and `MovedChangeTest.firstChangeOfVersion3IndexesALateField`.
+**Test.** `UnindexedFieldStateTest.valueThatAnyModeLeftUnmappedIsIndexedByAVersion3Update`, and `MovedChangeTest.firstChangeOfVersion3IndexesALateField`.

@@ -74,7 +74,7 @@ survivor applies an import without files instead of waiting.
 **The budget of a replayed entry.** If a mapping gains its first object with `dynamic: false` and a field during the move, the later export says that
 documents may have unmapped values. Replaying that mapping change then marks every document as having late fields, which the original did not. Each update in place
 reads its source, and once an entry has read its budget (up to 16 MB, or an eighth of that for documents over 16 KB), its other updates are deferred, and so lost. The
-`Import` entry now carries the original `LateFields`, which override those of any later export. Rewinding them on the source was rejected, because an export is not logged there. Replaying without a budget was rejected: it would apply deferred writes twice.
+`Import` entry now carries the original `UnindexedFieldState`, which override those of any later export. Rewinding them on the source was rejected, because an export is not logged there. Replaying without a budget was rejected: it would apply deferred writes twice.
 
 **Test.** `TargetWithoutFilesRecoveryTest.laggingSourceSuppliesTheFilesOfAMoveThatHasEnded` and `shardsThatLackEachOthersFilesSupplyThem`.
 `ReplayedImportTest.updatesWithinTheBudgetAreReplayedAfterANewUnmappedObject` failed before.

@@ -19,7 +19,7 @@ Exports reserved nothing and could take three quarters of the free space. A down
 - Merges, exports and downloads each add their reservation, then read the others', and then measure the disk. A merge does that on its own thread before it writes, and is planned again if its space is gone.
 - A merge leaves 16 MiB above the write reserve for the logs, a rewrite 2 MiB, and an export 32 MiB, as a download does. An export of up to 8 MiB may take half of the space above the reserve instead.
 - An export takes the reserve only if the disk lacks it already, or after 16 failures while no other export of the shard is on disk. A nearly full shard can so still move.
-- `ScarceDisks`: a node that lacks the space for all that it is to receive gives up partitions first.
+- `LowDiskSpaceNodes`: a node that lacks the space for all that it is to receive gives up partitions first.
 
 ## Failed attempts
 

@@ -9,7 +9,7 @@ a search of its other field still missed it. OpenSearch finds it.
 
 **Fix.** In an entry of version 3, such an update changes nothing and returns `MappingRequired` with the inferred
 fields. The entry's later writes to that id are deferred. The coordinator adds the
-fields and sends the update again. `LateFields` stores a hash of the dynamic modes and templates, so that an in-place
+fields and sends the update again. `UnindexedFieldState` stores a hash of the dynamic modes and templates, so that an in-place
 update reads the source after they change.
 
 **Cost.** Such an update needs the controller, and gets 400 if the fields pass the limit. After a change of modes or

@@ -15,7 +15,7 @@ Only the last was built, so the others have no figures.
 | A typed tree of closures | A virtual call for each node and document. Types are not static either: `empty ? 0 : value` is an `int` or a `double`, and a later division differs. |
 | Branch-free instructions on 256 documents at a time | No warm-up for a script, and a preemption point between instructions. Chosen. |
 
-`VectorCompiler` executes the script symbolically, with its parameters as constants. A value is a set of variants, one for each type that
+`SimdCompiler` executes the script symbolically, with its parameters as constants. A value is a set of variants, one for each type that
 it can have, under disjoint masks. An expression of one keyword field is interpreted once for each term. A lane that reaches an error or an
 unsupported operation gets NaN, and the interpreter repeats that document. So the interpreter alone defines errors and rare operations.
 

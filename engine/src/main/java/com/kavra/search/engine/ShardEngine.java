@@ -129,10 +129,10 @@ public interface ShardEngine extends AutoCloseable {
   default void setMetadataBytes(long byteCount) {}
 
   /**
-   * While the index is deleted, its buffer does not count towards the limit that refuses the writes
-   * of other indices.
+   * While the shard is suspended, its buffer does not count towards the limit that refuses the
+   * writes of other indices.
    */
-  default void setIndexDeleted(boolean isDeleted) {}
+  default void setSuspended(boolean isSuspended) {}
 
   /**
    * Returns this shard's share of that limit, or {@code Long.MAX_VALUE} while the node is below it.
@@ -159,7 +159,7 @@ public interface ShardEngine extends AutoCloseable {
   CompletableFuture<Void> writeCheckpoint(Path directory, byte[] state);
 
   /** Returns whether the last checkpoint keeps much disk space in segments that were replaced. */
-  default boolean isCheckpointWasteful() {
+  default boolean retainsObsoleteFiles() {
     return false;
   }
 
@@ -212,12 +212,13 @@ public interface ShardEngine extends AutoCloseable {
   void attachPartition(PreparedImport preparedImport);
 
   /** Returns the late fields that an export of {@code partition} would have now. */
-  LateFields getExportedLateFields(PartitionId partition);
+  UnindexedFieldState getExportedUnindexedFieldState(PartitionId partition);
 
   /**
    * Replaces the late fields of a partition that was just attached with those of another export.
    */
-  void setExportedLateFields(PartitionId partition, LateFields lateFields);
+  void setExportedUnindexedFieldState(
+      PartitionId partition, UnindexedFieldState unindexedFieldState);
 
   /** Removes the documents, tombstones and counter of {@code partition}. */
   void dropPartition(PartitionId partition);

@@ -104,7 +104,7 @@ public interface StateMachine<R> {
   }
 
   /** Returns whether a new checkpoint would free much disk space, even with no new command. */
-  default boolean isCheckpointWasteful() {
+  default boolean retainsObsoleteFiles() {
     return false;
   }
 

@@ -167,7 +167,7 @@ final class ShardVoters {
     // of each document would read its source.
     manifest
         .partitions()
-        .forEach(partition -> partition.clearLateFields(EmbeddedShard.SCHEMA.mapping()));
+        .forEach(partition -> partition.clearUnindexedFieldState(EmbeddedShard.SCHEMA.mapping()));
     MoreFiles.deleteDirectoryContents(target, RecursiveDeleteOption.ALLOW_INSECURE);
     try (Directory directory = new NIOFSDirectory(target)) {
       manifest.write(directory);

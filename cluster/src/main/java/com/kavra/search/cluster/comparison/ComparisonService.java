@@ -178,7 +178,7 @@ public final class ComparisonService {
       return false;
     }
     snapshot.release();
-    return !snapshot.isIndexDeleted()
+    return !snapshot.servingState().isSuspended()
         && snapshot.schema().featureVersion().isAtLeast(FeatureVersion.V4);
   }
 

@@ -12,7 +12,7 @@ import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.CoalescedOperation;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.cluster.snapshot.JobRunner;
+import com.kavra.search.cluster.snapshot.BackupRunner;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -86,7 +86,7 @@ final class Controller {
       LocalClusterMap localMap,
       ReplicatedGroup<Boolean> group,
       ShardClient shardClient,
-      JobRunner snapshotRunner) {
+      BackupRunner snapshotRunner) {
     SerialExecutor executor = environment.executor();
     reconciliation = new CoalescedOperation<>(executor, this::reconcile);
     planning = new CoalescedOperation<>(executor, this::runPlanner);

@@ -9,7 +9,7 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.metadata.UpdateFragments;
 import com.kavra.search.cluster.shard.ShardClient;
-import com.kavra.search.cluster.snapshot.JobRunner;
+import com.kavra.search.cluster.snapshot.BackupRunner;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.replication.GroupStatus;
@@ -40,7 +40,7 @@ public final class ControllerService {
   private final MetadataReplica metadataReplica;
   private final SeedCheck seedCheck;
   private final ShardClient shardClient;
-  private final JobRunner snapshotRunner;
+  private final BackupRunner snapshotRunner;
   private long leadingTerm = NOT_LEADING;
   private @Nullable Controller controller;
 
@@ -64,7 +64,7 @@ public final class ControllerService {
       MetadataReplica metadataReplica,
       SeedCheck seedCheck,
       ShardClient shardClient,
-      JobRunner snapshotRunner) {
+      BackupRunner snapshotRunner) {
     this.environment = environment;
     this.settings = settings;
     this.localMap = localMap;

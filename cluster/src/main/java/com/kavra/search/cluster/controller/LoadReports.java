@@ -258,19 +258,19 @@ final class LoadReports implements ReplicaStates {
   @Override
   public boolean hasFailedToJoin(NodeId nodeId, GroupId groupId) {
     return fullDiskIntervalCounts.containsKey(nodeId)
-        || memoryReports.lacksRoomFor(nodeId, groupId)
+        || memoryReports.lacksCapacityFor(nodeId, groupId)
         || failedJoiners.containsKey(new Replica(nodeId, groupId));
   }
 
   @Override
   public boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
-    return memoryReports.lacksRoomFor(nodeId, groupId);
+    return memoryReports.lacksCapacityFor(nodeId, groupId);
   }
 
   @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
     return fullDiskIntervalCounts.containsKey(nodeId)
-        || memoryReports.lacksRoomFor(nodeId, groupId)
+        || memoryReports.lacksCapacityFor(nodeId, groupId)
         || failedJoiners.getOrDefault(new Replica(nodeId, groupId), JOIN_RETRY_INTERVALS)
             < JOIN_RETRY_INTERVALS;
   }

@@ -124,8 +124,8 @@ final class MemoryReports {
                         > MAX_FULL_INTERVALS);
   }
 
-  boolean lacksRoomFor(NodeId nodeId, GroupId groupId) {
-    return getUsage().lacksRoomFor(nodeId, groupId) || hasBlockedMoves(nodeId, groupId);
+  boolean lacksCapacityFor(NodeId nodeId, GroupId groupId) {
+    return getUsage().lacksCapacityFor(nodeId, groupId) || hasBlockedMoves(nodeId, groupId);
   }
 
   boolean hasReachedLimit(NodeId nodeId) {

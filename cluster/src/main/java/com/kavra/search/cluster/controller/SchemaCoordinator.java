@@ -245,8 +245,7 @@ final class SchemaCoordinator {
                 : new ShardCommand.DeleteIndex();
         getInitializedShards(map, indexId)
             .forEach(
-                shard ->
-                    confirmations.add(context.shardClient().markIndexDeleted(shard, deletion)));
+                shard -> confirmations.add(context.shardClient().suspendServing(shard, deletion)));
       }
     }
     return confirmations;

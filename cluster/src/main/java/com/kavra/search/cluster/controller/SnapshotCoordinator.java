@@ -3,7 +3,7 @@ package com.kavra.search.cluster.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.kavra.search.cluster.snapshot.JobRunner;
+import com.kavra.search.cluster.snapshot.BackupRunner;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -42,7 +42,7 @@ final class SnapshotCoordinator {
   private static final Duration INHERITED_COMMIT_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final ControllerContext context;
-  private final JobRunner runner;
+  private final BackupRunner runner;
   private final SchemaCoordinator schemas;
   private final BooleanSupplier isStopped;
   private final long startNanos;
@@ -58,7 +58,7 @@ final class SnapshotCoordinator {
 
   SnapshotCoordinator(
       ControllerContext context,
-      JobRunner runner,
+      BackupRunner runner,
       SchemaCoordinator schemas,
       BooleanSupplier isStopped) {
     this.context = context;

@@ -95,7 +95,7 @@ final class MoveDriver {
   private final ShardLocation target;
   private final long term;
   private final CatchUpControl catchUp = new CatchUpControl();
-  private final LateFieldCheck lateFields;
+  private final LateFieldCheck lateFieldCheck;
 
   /** The ids from {@link #idCursor} that an incomplete target is not known to have. */
   private final Set<String> missingIds = new LinkedHashSet<>();
@@ -133,7 +133,7 @@ final class MoveDriver {
     this.term = term;
     target = requireNonNull(getPartitionState().successor());
     lastTargetVoters = target;
-    lateFields = new LateFieldCheck(source.getStateMachine(), outgoing);
+    lateFieldCheck = new LateFieldCheck(source.getStateMachine(), outgoing);
   }
 
   void start() {
@@ -217,9 +217,9 @@ final class MoveDriver {
         } else if (!isWarmedUp) {
           isWarmedUp = true;
           continueAfter(warmUpTarget(), _ -> chooseStep(state));
-        } else if (!lateFields.hasUncheckedChanges(state)) {
+        } else if (!lateFieldCheck.hasUncheckedChanges(state)) {
           sendChanges(state);
-        } else if (lateFields.needsNewestEpoch(state)) {
+        } else if (lateFieldCheck.needsNewestEpoch(state)) {
           continueAfter(
               context
                   .shardClient()
@@ -352,9 +352,9 @@ final class MoveDriver {
       return;
     }
     schemaWaitCount = 0;
-    if (!lateFields.checkNextChanges(state)) {
+    if (!lateFieldCheck.checkNextChanges(state)) {
       abortMove("a field was mapped after the write of a document that the target has analysed");
-    } else if (lateFields.hasUncheckedChanges(state)) {
+    } else if (lateFieldCheck.hasUncheckedChanges(state)) {
       continueAfter(
           CompletableFuture.completedFuture(state), _ -> checkStoredChanges(state, targetEpoch));
     } else {

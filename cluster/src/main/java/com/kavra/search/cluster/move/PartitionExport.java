@@ -9,7 +9,7 @@ import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.ShardDirectory;
-import com.kavra.search.engine.LateFields;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -53,7 +53,7 @@ final class PartitionExport {
   private final AsyncSemaphore uploads;
   private final Path directory;
   private final IndexSchema schema;
-  private final @Nullable LateFields lateFields;
+  private final @Nullable UnindexedFieldState unindexedFieldState;
   private final CompletableFuture<Void> filesShared;
   private final Map<NodeId, Long> failingSinceNanos = new HashMap<>();
   private final Map<NodeId, ObservedProgress> progressByReplica = new HashMap<>();
@@ -102,9 +102,12 @@ final class PartitionExport {
 
     directory = createDirectoryPath(source, id);
     schema = source.getStateMachine().getMetadata().getSchema();
-    lateFields =
+    unindexedFieldState =
         schema.featureVersion().isAtLeast(FeatureVersion.V4)
-            ? source.getStateMachine().getEngine().getExportedLateFields(id.move().partition())
+            ? source
+                .getStateMachine()
+                .getEngine()
+                .getExportedUnindexedFieldState(id.move().partition())
             : null;
     filesShared =
         filesWritten
@@ -315,7 +318,7 @@ final class PartitionExport {
     copiedBytes = replies.stream().mapToLong(Progress::copiedBytes).sum() / replies.size();
     return isWaiting || isWaitingForSpace || readyVoters.size() * 2 <= voters.size()
         ? Optional.empty()
-        : Optional.of(new ShardCommand.Import(id, readyVoters, schema, lateFields));
+        : Optional.of(new ShardCommand.Import(id, readyVoters, schema, unindexedFieldState));
   }
 
   private ObservedProgress recordProgress(NodeId replica, Progress progress, long nowNanos) {

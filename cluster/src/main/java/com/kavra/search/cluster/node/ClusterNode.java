@@ -28,8 +28,8 @@ import com.kavra.search.cluster.shard.LearnerUpdater;
 import com.kavra.search.cluster.shard.MetadataMemoryLimiter;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.snapshot.BackupRunner;
 import com.kavra.search.cluster.snapshot.DownloadService;
-import com.kavra.search.cluster.snapshot.JobRunner;
 import com.kavra.search.cluster.snapshot.RepositoryAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotAdmin;
 import com.kavra.search.cluster.snapshot.SnapshotContext;
@@ -203,7 +203,7 @@ public final class ClusterNode {
             metadataReplica,
             seedCheck,
             shardClient,
-            new JobRunner(snapshotContext, shardClient, settings.shard().tombstoneRetention()));
+            new BackupRunner(snapshotContext, shardClient, settings.shard().tombstoneRetention()));
     membership =
         new MembershipService(
             environment,

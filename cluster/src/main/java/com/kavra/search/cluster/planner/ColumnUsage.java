@@ -90,7 +90,7 @@ public final class ColumnUsage {
    * Returns whether a new copy would take the node near its limit, or the node's copies, among them
    * one of the group, exceed it.
    */
-  public boolean lacksRoomFor(NodeId nodeId, GroupId groupId) {
+  public boolean lacksCapacityFor(NodeId nodeId, GroupId groupId) {
     NodeUsage usage = usagesByNode.get(nodeId);
     if (usage == null || !bytesByGroup.containsKey(groupId)) {
       return false;
@@ -109,7 +109,7 @@ public final class ColumnUsage {
                 map.findNode(nodeId) != null
                     && VoterPlanner.isActive(map, nodeId)
                     && !shard.getVoters().contains(nodeId)
-                    && !lacksRoomFor(nodeId, groupId));
+                    && !lacksCapacityFor(nodeId, groupId));
   }
 
   /**

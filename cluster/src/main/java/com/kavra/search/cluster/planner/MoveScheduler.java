@@ -105,7 +105,7 @@ public final class MoveScheduler {
         .forEach(memory::addRunningMove);
     List<MapChange> changes = new ArrayList<>();
     List<PlannedMove> movesWithoutRoom = new ArrayList<>();
-    ScarceDisks scarceDisks = new ScarceDisks(map, states, sizes, plannedMoves);
+    LowDiskSpaceNodes lowDiskSpaceNodes = new LowDiskSpaceNodes(map, states, sizes, plannedMoves);
     // These give up partitions before they receive any. The moves that fill no scarce disk come
     // first.
     Set<NodeId> sourceNodes = new HashSet<>();
@@ -113,14 +113,14 @@ public final class MoveScheduler {
     for (PlannedMove planned :
         plannedMoves.stream()
             .sorted(
-                comparing((PlannedMove move) -> !scarceDisks.listFilledNodes(move).isEmpty())
+                comparing((PlannedMove move) -> !lowDiskSpaceNodes.listFilledNodes(move).isEmpty())
                     .thenComparing(move -> move.partitions().getFirst()))
             .toList()) {
-      List<NodeId> filledNodes = scarceDisks.listFilledNodes(planned);
+      List<NodeId> filledNodes = lowDiskSpaceNodes.listFilledNodes(planned);
       if (filledNodes.isEmpty()
           && scheduler.canMakeProgress(planned.source(), planned.target())
           && memory.listFullVoters(planned).isEmpty()) {
-        sourceNodes.addAll(scarceDisks.listSourceNodes(planned));
+        sourceNodes.addAll(lowDiskSpaceNodes.listSourceNodes(planned));
       }
       if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis), states)
           || !scheduler.keepsUsableCopies(planned, states)
@@ -229,7 +229,7 @@ public final class MoveScheduler {
           nodesWithProgress.contains(nodeId)
               ? movingBytes + addedBytes > spareBytes / SPARE_DISK_DIVISOR
               : receivers.contains(nodeId)
-                  && ScarceDisks.DISK_BYTES_PER_SOURCE_BYTE * addedBytes > spareBytes;
+                  && LowDiskSpaceNodes.DISK_BYTES_PER_SOURCE_BYTE * addedBytes > spareBytes;
       if (movingBytes > 0 && lacksSpace) {
         return true;
       }

@@ -62,7 +62,7 @@ public interface ReplicaStates {
 
   /** Returns whether the memory is what {@link #hasFailedToJoin} finds lacking. */
   default boolean lacksMemoryFor(NodeId nodeId, GroupId groupId) {
-    return getColumnUsage().lacksRoomFor(nodeId, groupId);
+    return getColumnUsage().lacksCapacityFor(nodeId, groupId);
   }
 
   /** Like {@link #hasFailedToJoin}, for an attempt of the last few seconds. */

@@ -103,7 +103,7 @@ public final class SearchReplicaPlanner {
     List<NodeId> hosts = new ArrayList<>(shard.getPlannedHosts());
     for (NodeId host : shard.plannedSearchReplicas()) {
       if (!states.isUsable(host, groupId)
-          && (states.getColumnUsage().lacksRoomFor(host, groupId)
+          && (states.getColumnUsage().lacksCapacityFor(host, groupId)
               || states.hasLastingFullDisk(host))
           && hosts.size() > map.getIndex(shard.indexId()).getCopyCount()) {
         hosts.remove(host);
@@ -152,7 +152,7 @@ public final class SearchReplicaPlanner {
     return shard.plannedVoters().contains(host)
         && !shard.membership().getVotersAndJoiners().contains(host)
         && !states.isUsable(host, groupId)
-        && states.getColumnUsage().lacksRoomFor(host, groupId)
+        && states.getColumnUsage().lacksCapacityFor(host, groupId)
         && VoterPlanner.hasPlannedVotersOrSubstitutes(map, shard, states);
   }
 
@@ -178,7 +178,7 @@ public final class SearchReplicaPlanner {
     return node.state() == NodeState.ACTIVE
         && (node.reachable() || shard.membership().isHostedBy(node.id()))
         && !shard.membership().getVotersAndJoiners().contains(node.id())
-        && !states.getColumnUsage().lacksRoomFor(node.id(), groupId)
+        && !states.getColumnUsage().lacksCapacityFor(node.id(), groupId)
         && !states.hasFailingDisk(node.id())
         && !states.hasLastingFullDisk(node.id())
         && !states.needsReplacement(node.id(), groupId);

@@ -302,7 +302,7 @@ public final class VoterPlanner {
                             // A node that is near its limit would soon have to give the copy back.
                             .filter(
                                 substitute ->
-                                    !states.getColumnUsage().lacksRoomFor(substitute, groupId))
+                                    !states.getColumnUsage().lacksCapacityFor(substitute, groupId))
                             .flatMap(substitute -> step.replaceFullVoter(leaver, substitute))))
         .map(membership::withNextVoters);
   }

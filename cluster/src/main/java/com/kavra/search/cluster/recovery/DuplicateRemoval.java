@@ -115,6 +115,6 @@ record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, Duplicate
   }
 
   private boolean isSuspended() {
-    return replica.getStateMachine().getMetadata().isIndexDeleted();
+    return replica.getStateMachine().getMetadata().getServingState().isSuspended();
   }
 }

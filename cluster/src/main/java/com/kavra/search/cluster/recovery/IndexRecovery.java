@@ -117,7 +117,7 @@ final class IndexRecovery {
     return groups.awaitAll(
         groups.mapSource().getMap().getShards(indexId).stream()
             .filter(shard -> shardIds.contains(shard.id()))
-            .map(shardClient::markIndexDeleted));
+            .map(shardClient::suspendServing));
   }
 
   /** The target of a move may have taken over, and numbered writes, in entries that it has lost. */

@@ -81,12 +81,12 @@ public final class ShardClient {
   }
 
   /** Makes the shard refuse all later reads and writes. */
-  public CompletableFuture<Void> markIndexDeleted(ShardInfo shard) {
-    return markIndexDeleted(shard, new ShardCommand.DeleteIndex());
+  public CompletableFuture<Void> suspendServing(ShardInfo shard) {
+    return suspendServing(shard, new ShardCommand.DeleteIndex());
   }
 
-  /** Like {@link #markIndexDeleted(ShardInfo)}, unless the shard ignores {@code deletion}. */
-  public CompletableFuture<Void> markIndexDeleted(
+  /** Like {@link #suspendServing(ShardInfo)}, unless the shard ignores {@code deletion}. */
+  public CompletableFuture<Void> suspendServing(
       ShardInfo shard, ShardCommand.DeleteIndex deletion) {
     return executeWithoutResult(shard, deletion);
   }

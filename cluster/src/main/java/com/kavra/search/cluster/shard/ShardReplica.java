@@ -162,7 +162,7 @@ public final class ShardReplica implements ReadableReplica {
     if (snapshot == null) {
       return false;
     }
-    boolean isSuspended = snapshot.isIndexDeleted();
+    boolean isSuspended = snapshot.servingState().isSuspended();
     snapshot.release();
     return isSuspended;
   }
@@ -237,7 +237,8 @@ public final class ShardReplica implements ReadableReplica {
    * writer thread.
    */
   public boolean canRunMoves() {
-    return group.getStatus().isLeader() && !stateMachine.getMetadata().isIndexDeleted();
+    return group.getStatus().isLeader()
+        && !stateMachine.getMetadata().getServingState().isSuspended();
   }
 
   /** Throws a 503 unless {@link #canRunMoves}. */

@@ -142,7 +142,7 @@ final class WriteBatcher {
     LeaderReply<BatchResult> heapRefusal = readReplicaHeaps().findRefusal(batch);
     if (isClosed || !group.getStatus().isLeader()) {
       reply.complete(NOT_LEADER_REFUSAL);
-    } else if (metadataSupplier.get().isIndexDeleted()) {
+    } else if (metadataSupplier.get().getServingState().isSuspended()) {
       // The replicas are about to close, which would leave the outcome of an entry unknown.
       reply.complete(
           new LeaderReply.Failed<>(LeaderReply.Reason.NOT_LEADER, "the index is deleted"));

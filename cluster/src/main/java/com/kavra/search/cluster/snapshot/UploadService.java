@@ -136,7 +136,7 @@ public final class UploadService {
 
   private Capture describeCapture(String captureId, ShardMetadata metadata, long sizeBytes) {
     // A suspended survivor passes read barriers, but its partitions may belong to other shards.
-    if (metadata.isIndexDeleted()) {
+    if (metadata.getServingState().isSuspended()) {
       throw ErrorType.UNAVAILABLE.createException("a shard is being recovered or deleted");
     }
     List<PartitionId> covered = new ArrayList<>();

@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.write;
 
-import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -84,7 +84,7 @@ record PendingEpochWrites(WriteValidator validator) {
     Mapping published = index.schema().mapping();
     Mapping pending = next.schema().mapping();
     return !published.agreesWith(pending)
-        || LateFields.NONE
+        || UnindexedFieldState.NONE
             .adoptVersion3Rules(published, /* nextSequenceNumber= */ 0, /* hasDocuments= */ false)
             .withMapping(pending, /* nextSequenceNumber= */ 1)
             .mayAffect(/* sequenceNumber= */ 0);

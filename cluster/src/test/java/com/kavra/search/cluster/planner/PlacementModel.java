@@ -160,7 +160,7 @@ final class PlacementModel implements ReplicaStates {
 
   @Override
   public boolean hasRecentlyFailedToJoin(NodeId nodeId, GroupId groupId) {
-    return getColumnUsage().lacksRoomFor(nodeId, groupId);
+    return getColumnUsage().lacksCapacityFor(nodeId, groupId);
   }
 
   void setIndexBytes(long sizeBytes) {

@@ -123,12 +123,12 @@ final class TightPlacementTest {
 
     assertThat(
             new ColumnUsage(model.getMap(), Map.of(voter, voterReport, joiner, loadingReport))
-                .lacksRoomFor(joiner, groupId))
+                .lacksCapacityFor(joiner, groupId))
         .isFalse();
     assertThat(
             model
                 .getColumnUsage()
-                .lacksRoomFor(joiner, ShardService.toGroupId(shards.getLast().id())))
+                .lacksCapacityFor(joiner, ShardService.toGroupId(shards.getLast().id())))
         .isTrue();
   }
 

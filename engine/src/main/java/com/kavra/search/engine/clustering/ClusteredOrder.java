@@ -61,7 +61,7 @@ public final class ClusteredOrder implements DocumentOrder {
   /** A stable counting sort, so the documents of an ordered input stay in order of tie key. */
   private static RankRuns sortByRank(int[] addresses, int count, int[] ranks) {
     int[] unsorted = Arrays.copyOf(addresses, count);
-    int[] positions = new int[ClusterModel.LAST_RANK + 1];
+    int[] positions = new int[TopicModel.LAST_RANK + 1];
     for (int address : unsorted) {
       positions[ranks[address]]++;
     }

@@ -13,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the documents of one engine's merges by the rank that a {@link ClusterModel} gives their
+ * Orders the documents of one engine's merges by the rank that a {@link TopicModel} gives their
  * main text field, then by tie key. The order affects only the speed of searches, so the model is
  * not stored, and replicas may differ. Thread-safe.
  */
@@ -73,8 +73,8 @@ public final class DocumentClusterer {
     model =
         new TrainedModel(
             ClusteringPermits.callWithPermit(
-                ClusterModel.estimateTrainingBytes(documentCount),
-                () -> new ClusterModel(fields, cancellationCheck)),
+                TopicModel.estimateTrainingBytes(documentCount),
+                () -> new TopicModel(fields, cancellationCheck)),
             ordinal,
             documentCount);
     synchronized (this) {

@@ -15,11 +15,11 @@ import java.util.stream.IntStream;
  * @param ranksBySegment the ranks in the segments that this model ordered, held by weak keys
  */
 record TrainedModel(
-    ClusterModel model,
+    TopicModel model,
     int fieldOrdinal,
     int documentCount,
     Map<LeafContent, RankRuns> ranksBySegment) {
-  TrainedModel(ClusterModel model, int fieldOrdinal, int documentCount) {
+  TrainedModel(TopicModel model, int fieldOrdinal, int documentCount) {
     this(model, fieldOrdinal, documentCount, new MapMaker().weakKeys().makeMap());
   }
 
@@ -28,7 +28,7 @@ record TrainedModel(
    * model.
    */
   long estimateMemoryBytes() {
-    long runCount = 2L * Math.min(documentCount, ClusterModel.LAST_RANK);
+    long runCount = 2L * Math.min(documentCount, TopicModel.LAST_RANK);
     return model.getMemoryBytes() + runCount * 2 * Integer.BYTES;
   }
 
@@ -42,7 +42,7 @@ record TrainedModel(
   /** Returns the rank of each address of a live document of {@code leaves}. */
   int[] computeRanks(List<LeafContent> leaves, InputRanges ranges, StepRunner runner) {
     int[] ranks = new int[ranges.getAddressCount()];
-    Arrays.fill(ranks, ClusterModel.LAST_RANK);
+    Arrays.fill(ranks, TopicModel.LAST_RANK);
     for (int index = 0; index < leaves.size(); index++) {
       RankRuns knownRanks = ranksBySegment.get(leaves.get(index));
       TextField field = MainTextField.findField(leaves.get(index), fieldOrdinal);

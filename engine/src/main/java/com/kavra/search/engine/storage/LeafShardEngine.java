@@ -4,10 +4,10 @@ import com.kavra.search.engine.ContentDigest;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.IdCursor;
-import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
@@ -303,8 +303,8 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public void setIndexDeleted(boolean isDeleted) {
-    leaves.setIndexDeleted(isDeleted);
+  public void setSuspended(boolean isSuspended) {
+    leaves.setSuspended(isSuspended);
   }
 
   @Override
@@ -335,9 +335,9 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public boolean isCheckpointWasteful() {
+  public boolean retainsObsoleteFiles() {
     return mergeScheduler.getSpaceReclaimer().needsCheckpoint()
-        || meter.isCheckpointWasteful(mergeScheduler.getMeasuredDiskBytes());
+        || meter.retainsObsoleteFiles(mergeScheduler.getMeasuredDiskBytes());
   }
 
   @Override
@@ -449,13 +449,16 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   @Override
-  public LateFields getExportedLateFields(PartitionId partition) {
-    return copyCountersForExport(partition).getLateFields();
+  public UnindexedFieldState getExportedUnindexedFieldState(PartitionId partition) {
+    return copyCountersForExport(partition).getUnindexedFieldState();
   }
 
   @Override
-  public void setExportedLateFields(PartitionId partition, LateFields lateFields) {
-    totals.getOrCreate(partition.toOrdinal()).setExportedLateFields(lateFields, store.getMapping());
+  public void setExportedUnindexedFieldState(
+      PartitionId partition, UnindexedFieldState unindexedFieldState) {
+    totals
+        .getOrCreate(partition.toOrdinal())
+        .setExportedUnindexedFieldState(unindexedFieldState, store.getMapping());
   }
 
   @Override

@@ -103,7 +103,7 @@ final class ResourceMeter {
    * matter beside {@code freeDiskBytes}. The same holds for the co-occurrence files that it lacks,
    * which a restart would write again.
    */
-  boolean isCheckpointWasteful(long freeDiskBytes) {
+  boolean retainsObsoleteFiles(long freeDiskBytes) {
     Map<Object, Long> currentFileSizes = listSegmentFileSizes();
     long replacedBytes = 0;
     for (Map.Entry<Object, Long> file : checkpointedFileSizes.entrySet()) {

@@ -143,7 +143,7 @@ final class EngineLifecycleTest {
   }
 
   @Test
-  void checkpointIsWastefulOnceItsSegmentsAreGone() throws IOException {
+  void checkpointRetainsObsoleteFilesOnceItsSegmentsAreGone() throws IOException {
     try (EngineHarness harness = new EngineHarness(directory, EngineHarness.createSettings(20))) {
       for (int number = 0; number < 20; number++) {
         byte[] noise = new byte[900_000];
@@ -153,13 +153,13 @@ final class EngineLifecycleTest {
       }
       harness.runAllTasks();
       harness.writeCheckpoint();
-      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
+      assertThat(harness.getEngine().retainsObsoleteFiles()).isFalse();
 
       harness.getEngine().dropPartition(EngineHarness.PARTITION);
-      assertThat(harness.getEngine().isCheckpointWasteful()).isTrue();
+      assertThat(harness.getEngine().retainsObsoleteFiles()).isTrue();
 
       harness.writeCheckpoint();
-      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
+      assertThat(harness.getEngine().retainsObsoleteFiles()).isFalse();
     }
   }
 

@@ -77,7 +77,7 @@ final class EngineMemoryTest {
       applyWrite(engine, EngineHarness.createIndex(Integer.toString(number), TEXT_SOURCE));
     }
 
-    engine.setIndexDeleted(true);
+    engine.setSuspended(true);
 
     assertThat(otherEngine.isBufferFull()).isFalse();
   }

@@ -341,9 +341,9 @@ final class ScarceDiskMergeTest {
       harness.runAllTasks();
 
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
-      assertThat(harness.getEngine().isCheckpointWasteful()).isTrue();
+      assertThat(harness.getEngine().retainsObsoleteFiles()).isTrue();
       harness.writeCheckpoint();
-      assertThat(harness.getEngine().isCheckpointWasteful()).isFalse();
+      assertThat(harness.getEngine().retainsObsoleteFiles()).isFalse();
     }
   }
 
@@ -389,7 +389,7 @@ final class ScarceDiskMergeTest {
     for (int round = 0; round < 40; round++) {
       harness.getEngine().runPeriodicChecks(/* nowNanos= */ 0);
       harness.runAllTasks();
-      if (harness.getEngine().isCheckpointWasteful()) {
+      if (harness.getEngine().retainsObsoleteFiles()) {
         harness.writeCheckpoint();
       }
     }

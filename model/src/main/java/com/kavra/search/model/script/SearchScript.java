@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A script that computes a score or a sort value, resolved against its parameters and a mapping.
  * Immutable and thread-safe.
  *
- * <p>The {@link Interpreter} defines its results. A {@link VectorProgram} computes the same numbers
+ * <p>The {@link Interpreter} defines its results. A {@link SimdProgram} computes the same numbers
  * for batches of documents, and leaves to the interpreter those for which it cannot.
  */
 public final class SearchScript {
@@ -51,7 +51,7 @@ public final class SearchScript {
   private final boolean readsScore;
   private final ScriptNode root;
   private final ScriptNode numberRoot;
-  private final VectorProgram vectorProgram;
+  private final SimdProgram vectorProgram;
   private final long memoryBytes;
 
   /** Compiles {@code request}, or throws a 400. It calls {@code preemptionPoll} between steps. */
@@ -71,7 +71,7 @@ public final class SearchScript {
             ? resolveFields(addDefaultResult(program.root()), mapping, createMeter())
             : root;
     vectorProgram =
-        new VectorCompiler(params, firstFieldSlot, fields, meter, preemptionPoll)
+        new SimdCompiler(params, firstFieldSlot, fields, meter, preemptionPoll)
             .compileScript(numberRoot);
     memoryBytes =
         BYTES_PER_INPUT_BYTE * (request.source().length() + encodedParams.length)
@@ -111,7 +111,7 @@ public final class SearchScript {
     return ScriptValues.formatValue(result, createMeter());
   }
 
-  VectorProgram getVectorProgram() {
+  SimdProgram getVectorProgram() {
     return vectorProgram;
   }
 

@@ -89,7 +89,7 @@ final class SearchScriptTest {
                   case String term -> values.indexOf(term);
                   case Boolean flag -> flag ? 1 : 0;
                   case Instant date -> date.toEpochMilli();
-                  case Object number -> VectorArithmetic.encodeValue(number);
+                  case Object number -> SimdArithmetic.encodeValue(number);
                 };
       }
     }
@@ -201,7 +201,7 @@ final class SearchScriptTest {
     int[] documents = IntStream.range(0, DOCUMENT_COUNT).toArray();
     float[] scores = Floats.toArray(Ints.asList(documents));
     double[] results = new double[DOCUMENT_COUNT];
-    new VectorEvaluator(script, () -> {})
+    new SimdEvaluator(script, () -> {})
         .evaluateBatch(fields, documents, DOCUMENT_COUNT, scores, results);
     int[] computed =
         Arrays.stream(documents).filter(document -> !Double.isNaN(results[document])).toArray();

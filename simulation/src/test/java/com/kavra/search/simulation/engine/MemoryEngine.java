@@ -13,11 +13,11 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.IdCursor;
-import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.WriteSequence;
@@ -359,7 +359,7 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public boolean isCheckpointWasteful() {
+  public boolean retainsObsoleteFiles() {
     return files.hasUnusedCheckpointFile();
   }
 
@@ -550,12 +550,13 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public LateFields getExportedLateFields(PartitionId partition) {
-    return LateFields.NONE;
+  public UnindexedFieldState getExportedUnindexedFieldState(PartitionId partition) {
+    return UnindexedFieldState.NONE;
   }
 
   @Override
-  public void setExportedLateFields(PartitionId partition, LateFields lateFields) {}
+  public void setExportedUnindexedFieldState(
+      PartitionId partition, UnindexedFieldState unindexedFieldState) {}
 
   @Override
   public void advanceSequenceNumber(PartitionId partition, long sequenceNumber) {

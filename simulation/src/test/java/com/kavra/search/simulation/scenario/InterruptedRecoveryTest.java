@@ -590,7 +590,13 @@ final class InterruptedRecoveryTest {
         .waitUntil(
             () ->
                 client.node().getReplicas().stream()
-                    .anyMatch(replica -> replica.getStateMachine().getMetadata().isIndexDeleted()));
+                    .anyMatch(
+                        replica ->
+                            replica
+                                .getStateMachine()
+                                .getMetadata()
+                                .getServingState()
+                                .isSuspended()));
   }
 
   private static void assertRecovered(NodeClient client, RecoveryCase recoveryCase) {

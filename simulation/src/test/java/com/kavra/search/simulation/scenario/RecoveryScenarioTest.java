@@ -574,7 +574,7 @@ final class RecoveryScenarioTest {
     client.getAdmin().deleteIndices(INDEX_NAME);
     simulator.runFor(Duration.ofSeconds(1));
 
-    assertThat(local.getStateMachine().getMetadata().isIndexDeleted()).isTrue();
+    assertThat(local.getStateMachine().getMetadata().getServingState().isSuspended()).isTrue();
     assertThat(client.planRecovery().groups()).isEmpty();
   }
 

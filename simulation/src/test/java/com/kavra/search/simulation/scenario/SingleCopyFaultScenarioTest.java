@@ -179,7 +179,12 @@ final class SingleCopyFaultScenarioTest {
     simulator.runFor(Duration.ofSeconds(10));
     nodeClient.startRecovery();
     simulator.waitUntil(
-        () -> host.findReplica(shard).getStateMachine().getMetadata().isIndexDeleted());
+        () ->
+            host.findReplica(shard)
+                .getStateMachine()
+                .getMetadata()
+                .getServingState()
+                .isSuspended());
 
     client.restart();
     simulator.runFor(Duration.ofSeconds(15));

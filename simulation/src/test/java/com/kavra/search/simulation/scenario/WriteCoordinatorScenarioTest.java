@@ -203,7 +203,7 @@ final class WriteCoordinatorScenarioTest {
     ShardMetadata metadata = leader.getReplicas().getFirst().getStateMachine().getMetadata();
     coordinator.getClusterNode().getAdmin().deleteIndices(INDEX);
     // Once the replicas are gone nobody can refuse the batch, and its outcome is unknown.
-    simulator.waitUntil(metadata::isIndexDeleted);
+    simulator.waitUntil(() -> metadata.getServingState().isSuspended());
 
     batches.release();
 

@@ -475,7 +475,7 @@ final class FanOut<Q, R> {
     }
     Duration delay = backoff.computeNextDelay(dispatcher.getNowNanos());
     if (delay == null && !pendingSets.stream().allMatch(this::mayTryAnotherReplica)) {
-      throw SilencedPeers.createRefusal();
+      throw UnresponsivePeers.createRefusal();
     } else if (delay == null) {
       throw ErrorType.UNAVAILABLE.createException(
           "not every partition of index [%s] is available: %s",

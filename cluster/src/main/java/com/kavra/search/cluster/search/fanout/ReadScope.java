@@ -71,7 +71,7 @@ public final class ReadScope implements Executor {
   private volatile boolean hasHedge;
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
-  private final SilencedPeers silencedPeers = new SilencedPeers();
+  private final UnresponsivePeers unresponsivePeers = new UnresponsivePeers();
   private final Map<IndexId, SearchThrottle> passedThrottles = new HashMap<>();
   private boolean hasCompletedRound;
   private volatile @Nullable SearchRequest singleIndexSearch;
@@ -341,7 +341,7 @@ public final class ReadScope implements Executor {
 
   /** Returns whether partitions with {@code replicas} may be read from a further node. */
   boolean mayTryAnotherReplica(List<NodeId> replicas) {
-    return silencedPeers.allowsAnotherReplica(replicas, this::getRequestsInFlight);
+    return unresponsivePeers.allowsAnotherReplica(replicas, this::getRequestsInFlight);
   }
 
   void recordReplicaFailure() {
@@ -371,7 +371,7 @@ public final class ReadScope implements Executor {
             () ->
                 execute(
                     () -> {
-                      silencedPeers.recordStall();
+                      unresponsivePeers.recordStall();
                       stallListener.run();
                     }));
     int index = requests.size() - 1;
@@ -432,7 +432,7 @@ public final class ReadScope implements Executor {
               () -> {
                 // The handler reserves the decoded reply, if it keeps it.
                 KavraException refusal = reservation.releaseAccount();
-                silencedPeers.recordOutcome(request, failure);
+                unresponsivePeers.recordOutcome(request, failure);
                 handler.accept(value, refusal == null ? failure : refusal);
               });
         });

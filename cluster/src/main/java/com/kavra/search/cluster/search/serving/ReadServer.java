@@ -342,7 +342,7 @@ public final class ReadServer {
       }
     }
     long schemaEpoch = snapshot.schema().epoch();
-    if (snapshot.isIndexDeleted()
+    if (snapshot.servingState().isSuspended()
         || snapshot.schema().getOldestServedEpoch() > request.schemaEpoch()) {
       snapshot.release();
       return null;

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.shard.protocol;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -9,7 +10,7 @@ import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
-import com.kavra.search.engine.LateFields;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -244,14 +245,15 @@ public sealed interface ShardCommand {
    *
    * @param stagedReplicas the replicas that hold the export's files durably
    * @param schema the source's schema when it made the export
-   * @param lateFields those of the export, from feature version 4 on. They decide which later
-   *     writes are deferred, so they override those of a repeated export.
+   * @param unindexedFieldState those of the export, from feature version 4 on. They decide which
+   *     later writes are deferred, so they override those of a repeated export.
    */
   record Import(
       ExportId export,
       List<NodeId> stagedReplicas,
       IndexSchema schema,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LateFields lateFields)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("lateFields")
+          @Nullable UnindexedFieldState unindexedFieldState)
       implements TargetCommand {
     @Override
     public MoveId move() {

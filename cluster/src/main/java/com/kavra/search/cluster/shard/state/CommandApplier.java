@@ -52,7 +52,7 @@ final class CommandApplier {
       case ShardCommand.DeleteIndex(long maxEpoch) ->
           maxEpoch > 0 && metadata.getSchema().epoch() > maxEpoch
               ? new CommandResult.Done()
-              : runAction(metadata::markIndexDeleted);
+              : runAction(metadata::suspendServing);
       case ShardCommand.CreatePartitions create -> runAction(() -> createPartitions(create));
       case ShardCommand.Seal seal -> sealPartitions(seal.groups());
       case ShardCommand.Retire retire -> retirePartitions(retire.partitions());

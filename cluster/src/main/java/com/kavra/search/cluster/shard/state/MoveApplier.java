@@ -155,8 +155,8 @@ final class MoveApplier {
       return;
     }
     attachExport(request.export(), request.schema());
-    if (request.lateFields() != null) {
-      engine.setExportedLateFields(move.partition(), request.lateFields());
+    if (request.unindexedFieldState() != null) {
+      engine.setExportedUnindexedFieldState(move.partition(), request.unindexedFieldState());
     }
     markImporting(move);
   }

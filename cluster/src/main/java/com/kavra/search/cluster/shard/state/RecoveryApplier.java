@@ -50,7 +50,7 @@ final class RecoveryApplier {
       case ShardCommand.DescribeShard _ -> describeShard();
       case ShardCommand.FindIds find -> findIds(find.partition(), find.ids());
       case ShardCommand.RemoveIds remove -> {
-        if (metadata.isIndexDeleted()) {
+        if (metadata.getServingState().isSuspended()) {
           engine.removeIds(remove.partition(), remove.ids());
         }
         yield new CommandResult.Done();
@@ -156,7 +156,8 @@ final class RecoveryApplier {
         metadata.getSchema(),
         partitions,
         metadata.hasSessionIdleSince(Long.MAX_VALUE),
-        metadata.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !metadata.isIndexDeleted());
+        metadata.getFeatureVersion().isAtLeast(FeatureVersion.V5)
+            && !metadata.getServingState().isSuspended());
   }
 
   private CommandResult readChanges(MoveId move, long firstSequenceNumber) {
@@ -184,7 +185,7 @@ final class RecoveryApplier {
   private void mergeChanges(ShardCommand.MergeChanges merge, FeatureVersion version) {
     MoveId move = merge.move();
     PartitionId partition = move.partition();
-    if (!metadata.isIndexDeleted()
+    if (!metadata.getServingState().isSuspended()
         || !metadata
             .getPartitions()
             .getState(partition)
@@ -215,6 +216,8 @@ final class RecoveryApplier {
     PartitionState state = metadata.getPartitions().getState(partition);
     return new CommandResult.FoundIds(
         ids.stream().filter(id -> engine.getDocumentState(partition, id) != null).toList(),
-        state.phase().isOwned() || metadata.isIndexDeleted() ? null : state.successor());
+        state.phase().isOwned() || metadata.getServingState().isSuspended()
+            ? null
+            : state.successor());
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Iterables;
@@ -65,7 +66,7 @@ public final class ShardMetadata {
   /** For each move that awaits its import, the inspection with the highest source term. */
   private final Map<MoveId, InspectImport> latestInspections = new LinkedHashMap<>();
 
-  private boolean isIndexDeleted;
+  private ServingState servingState = ServingState.SERVING;
   private volatile ComparisonState comparisonState = ComparisonState.INITIAL;
   private long recoveryNumber;
   private PartitionTable partitions = PartitionTable.EMPTY;
@@ -73,7 +74,7 @@ public final class ShardMetadata {
 
   private record StoredFields(
       IndexSchema schema,
-      boolean isIndexDeleted,
+      @JsonProperty("isIndexDeleted") boolean isSuspended,
       List<StoredPartition> partitions,
       // Stored format versions 1 and 2 lack the following.
       @JsonSetter(nulls = Nulls.AS_EMPTY) long recoveryNumber,
@@ -112,8 +113,8 @@ public final class ShardMetadata {
     return schema.featureVersion();
   }
 
-  public boolean isIndexDeleted() {
-    return isIndexDeleted;
+  public ServingState getServingState() {
+    return servingState;
   }
 
   public PartitionTable getPartitions() {
@@ -220,7 +221,7 @@ public final class ShardMetadata {
    */
   boolean admitWrites(long schemaEpoch) {
     stopServingEpochsBefore(schemaEpoch);
-    return !isIndexDeleted
+    return !servingState.isSuspended()
         && schemaEpoch >= schema.getOldestServedEpoch()
         && schemaEpoch <= schema.epoch();
   }
@@ -232,7 +233,7 @@ public final class ShardMetadata {
   }
 
   void resumeAfterRecovery(long newRecoveryNumber) {
-    isIndexDeleted = false;
+    servingState = ServingState.SERVING;
     recoveryNumber = newRecoveryNumber;
     movesWithoutFiles.clear();
   }
@@ -251,8 +252,8 @@ public final class ShardMetadata {
     return sessions.openSession(recoveryNumber, logIndex);
   }
 
-  void markIndexDeleted() {
-    isIndexDeleted = true;
+  void suspendServing() {
+    servingState = ServingState.SUSPENDED;
   }
 
   void putPartitionStates(Map<PartitionId, PartitionState> states) {
@@ -333,7 +334,7 @@ public final class ShardMetadata {
         writer,
         new StoredFields(
             schema,
-            isIndexDeleted,
+            servingState.isSuspended(),
             storedPartitions,
             recoveryNumber,
             changeParts.entries().stream()
@@ -353,7 +354,7 @@ public final class ShardMetadata {
     metadata.schema = fields.schema();
     metadata.comparisonState =
         Objects.requireNonNullElse(fields.comparisonState(), ComparisonState.INITIAL);
-    metadata.isIndexDeleted = fields.isIndexDeleted();
+    metadata.servingState = fields.isSuspended() ? ServingState.SUSPENDED : ServingState.SERVING;
     metadata.recoveryNumber = fields.recoveryNumber();
     metadata.emptiedShards = fields.emptiedShards();
     metadata.jobs.loadJobs(fields.jobs());

@@ -10,7 +10,7 @@ import java.util.List;
  * One replica's documents, schema and partition ownership at one log index (I5). Immutable and
  * thread-safe. Whoever acquires a snapshot calls {@link #release} once.
  *
- * @param isIndexDeleted if true, the shard must answer no read
+ * @param servingState if suspended, the shard must answer no read
  * @param emptiedShards those whose progress this shard reports
  * @param engine also holds hidden and fenced partitions, so a reader always filters by {@code
  *     partitions}
@@ -18,7 +18,7 @@ import java.util.List;
 public record ShardSnapshot(
     long appliedIndex,
     IndexSchema schema,
-    boolean isIndexDeleted,
+    ServingState servingState,
     PartitionTable partitions,
     List<EmptiedShard> emptiedShards,
     EngineSnapshot engine) {
@@ -29,7 +29,7 @@ public record ShardSnapshot(
         : new ShardSnapshot(
             appliedIndex,
             schema.toOldestServedSchema(),
-            isIndexDeleted,
+            servingState,
             partitions,
             emptiedShards,
             engine);
@@ -42,7 +42,7 @@ public record ShardSnapshot(
     return new ShardSnapshot(
         appliedIndex,
         previous,
-        isIndexDeleted,
+        servingState,
         partitions,
         emptiedShards,
         engine.withColumnsOf(previous.mapping()));

@@ -288,12 +288,12 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
         new ShardSnapshot(
             appliedIndex,
             metadata.getSchema(),
-            metadata.isIndexDeleted(),
+            metadata.getServingState(),
             metadata.getPartitions(),
             metadata.getEmptiedShards(),
             getEngine().createSnapshot()));
     getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
-    getEngine().setIndexDeleted(metadata.isIndexDeleted());
+    getEngine().setSuspended(metadata.getServingState().isSuspended());
     publishAction.run();
     if (isControlStateChanged) {
       isControlStateChanged = false;
@@ -339,8 +339,8 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
   }
 
   @Override
-  public boolean isCheckpointWasteful() {
-    return getEngine().isCheckpointWasteful();
+  public boolean retainsObsoleteFiles() {
+    return getEngine().retainsObsoleteFiles();
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionState;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
+import com.kavra.search.cluster.shard.state.ServingState;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.DocumentRevision;
@@ -61,7 +62,8 @@ final class FakeShard {
 
   ShardSnapshot acquireSnapshot() {
     openSnapshotCount++;
-    return new ShardSnapshot(0, schema, false, table, List.copyOf(emptiedShards), new Content());
+    return new ShardSnapshot(
+        0, schema, ServingState.SERVING, table, List.copyOf(emptiedShards), new Content());
   }
 
   /**

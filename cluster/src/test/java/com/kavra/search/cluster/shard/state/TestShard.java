@@ -160,7 +160,10 @@ final class TestShard implements AutoCloseable {
         target,
         path -> machine.getEngine().exportPartitions(Map.of(move.partition(), path)));
     return new ShardCommand.Import(
-        export, List.of(), SCHEMA, machine.getEngine().getExportedLateFields(move.partition()));
+        export,
+        List.of(),
+        SCHEMA,
+        machine.getEngine().getExportedUnindexedFieldState(move.partition()));
   }
 
   void stageFiles(

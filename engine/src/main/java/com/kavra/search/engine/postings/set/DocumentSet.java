@@ -12,7 +12,8 @@ import org.apache.lucene.util.LSBRadixSorter;
  * order. It also gives the <em>rank</em> of a member, the number of members below it, which indexes
  * the member's data. Thread-safe.
  */
-public abstract sealed class DocumentSet permits HeapBitmap, HeapList, LineSet, ResidentSet {
+public abstract sealed class DocumentSet
+    permits HeapBitmap, HeapList, CacheLineDocumentSet, ResidentSet {
   /** A set on the heap with at least one document in this many is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 64;
 

@@ -8,7 +8,8 @@ import com.kavra.search.engine.postings.file.UnitBuffer;
 
 /**
  * Writes and opens the document sets of one field of a segment. A small set is one record of the
- * gaps between its members, which a search decodes whole. Any other is a {@link LineSet}.
+ * gaps between its members, which a search decodes whole. Any other is a {@link
+ * CacheLineDocumentSet}.
  *
  * @param maxDocument the number of documents and tombstones in the segment
  * @param maxRecordSize the most members of a set that is one record
@@ -26,7 +27,7 @@ public record SetLayout(int maxDocument, int maxRecordSize, int minBitmapBlockSi
    */
   public void writeSet(int[] documents, int size, RecordWriter record, UnitBuffer output) {
     if (size > maxRecordSize) {
-      LineSetWriter.writeSet(documents, size, this, record, output);
+      CacheLineDocumentSetWriter.writeSet(documents, size, this, record, output);
       return;
     }
     for (int i = size - 1; i > 0; i--) {
@@ -46,7 +47,7 @@ public record SetLayout(int maxDocument, int maxRecordSize, int minBitmapBlockSi
    */
   public DocumentSet openSet(CheckedFile file, long offset, long end, int size) {
     if (size > maxRecordSize) {
-      return new LineSet(file, offset, size, maxDocument);
+      return new CacheLineDocumentSet(file, offset, size, maxDocument);
     }
     RecordReader record =
         file.readRecord(offset, (int) (end - offset) - CheckedFile.CHECKSUM_BYTES);

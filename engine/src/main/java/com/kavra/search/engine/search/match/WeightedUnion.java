@@ -2,7 +2,7 @@ package com.kavra.search.engine.search.match;
 
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Compaction;
-import com.kavra.search.engine.batch.LossCounter;
+import com.kavra.search.engine.batch.MissedWeightCounter;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.postings.set.Window;
@@ -146,7 +146,8 @@ public final class WeightedUnion extends Matcher {
   void fillWords(Window window, long[] words, Scratch scratch) {
     long[] matches = scratch.borrowLongs();
     Arrays.fill(words, 0, window.getWordCount(), -1L);
-    try (LossCounter losses = new LossCounter(maxLoss, window.getWordCount(), scratch)) {
+    try (MissedWeightCounter losses =
+        new MissedWeightCounter(maxLoss, window.getWordCount(), scratch)) {
       for (int clause = 0; clause < matchers.length; clause++) {
         matchers[clause].fillWords(window, matches, scratch);
         losses.addLosses(matches, weights[clause], words);

@@ -1,6 +1,6 @@
 package com.kavra.search.engine.search.rank;
 
-import com.kavra.search.engine.batch.LossCounter;
+import com.kavra.search.engine.batch.MissedWeightCounter;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.batch.WordExtractor;
 import com.kavra.search.engine.postings.Bm25;
@@ -176,7 +176,7 @@ final class CooccurrenceScan {
   private void retainMinWeight(
       long[][] termWords, float minWeight, long[] survivors, int wordCount, Scratch scratch) {
     float slack = listedWeight - minWeight + roundingError;
-    try (LossCounter losses = new LossCounter(SLACK_UNITS, wordCount, scratch)) {
+    try (MissedWeightCounter losses = new MissedWeightCounter(SLACK_UNITS, wordCount, scratch)) {
       for (int i = 0; i < termWords.length; i++) {
         Summand term = listed.get(i);
         int loss =

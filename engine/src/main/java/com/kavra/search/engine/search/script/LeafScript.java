@@ -8,7 +8,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.script.ScriptField;
 import com.kavra.search.model.script.ScriptRequest;
 import com.kavra.search.model.script.SearchScript;
-import com.kavra.search.model.script.VectorEvaluator;
+import com.kavra.search.model.script.SimdEvaluator;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.List;
 
@@ -16,7 +16,7 @@ import java.util.List;
 public final class LeafScript {
   private final SearchScript script;
   private final List<ScriptField> fields;
-  private final VectorEvaluator evaluator;
+  private final SimdEvaluator evaluator;
   private final double[] results;
 
   /** Loads the fields of {@code script}, which may suspend {@code context}. */

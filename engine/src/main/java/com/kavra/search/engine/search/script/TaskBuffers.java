@@ -3,7 +3,7 @@ package com.kavra.search.engine.search.script;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.model.script.SearchScript;
-import com.kavra.search.model.script.VectorEvaluator;
+import com.kavra.search.model.script.SimdEvaluator;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class TaskBuffers {
   private final double[] results = new double[Scratch.BATCH_SIZE];
-  private final Map<SearchScript, VectorEvaluator> evaluators = new HashMap<>();
+  private final Map<SearchScript, SimdEvaluator> evaluators = new HashMap<>();
 
   static TaskBuffers getForTask(LeafContext context) {
     return context.getTaskValue(TaskBuffers.class, TaskBuffers::new);
@@ -23,12 +23,12 @@ final class TaskBuffers {
     return results;
   }
 
-  VectorEvaluator getEvaluator(SearchScript script) {
+  SimdEvaluator getEvaluator(SearchScript script) {
     return evaluators.computeIfAbsent(
         script,
         _ -> {
-          CurrentTask.reserveMemory(VectorEvaluator.estimateMemoryBytes(script));
-          return new VectorEvaluator(script, CurrentTask::pollPreemption);
+          CurrentTask.reserveMemory(SimdEvaluator.estimateMemoryBytes(script));
+          return new SimdEvaluator(script, CurrentTask::pollPreemption);
         });
   }
 }

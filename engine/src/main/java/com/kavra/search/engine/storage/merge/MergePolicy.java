@@ -155,7 +155,7 @@ final class MergePolicy {
       case SERVING ->
           isWasteful
               || isOutgrown
-              || SearchCostModel.isMergeRepaid(merge)
+              || SearchCostModel.isMergeCostAmortized(merge)
               || (!largest.isClustered
                   && largest.currentCount >= settings.minClusteredDocumentCount());
     };

@@ -29,7 +29,7 @@ final class SearchCostModel {
    * Returns whether {@code merge} would have saved its cost in as many searches as its first and
    * largest input has had.
    */
-  static <T> boolean isMergeRepaid(List<Candidate<T>> merge) {
+  static <T> boolean isMergeCostAmortized(List<Candidate<T>> merge) {
     long largestCount = merge.getFirst().currentCount();
     long totalCount = merge.stream().mapToLong(Candidate::currentCount).sum();
     // Merging only the smaller inputs is cheaper, so what that would save does not count.

@@ -57,7 +57,7 @@ public final class LeafSet {
   private long uncheckedBytes;
   private long growingBytes;
   private long frozenBytes;
-  private boolean isIndexDeleted;
+  private boolean isSuspended;
   private long growingSinceNanos;
 
   /**
@@ -266,15 +266,15 @@ public final class LeafSet {
   private void updateAccount() {
     long totalBytes = growingLeaf == null ? 0 : growingBytes;
     long normalBytes = Math.min(totalBytes, context.settings().chunkBytes());
-    long backlogBytes = isIndexDeleted ? 0 : frozenBytes + totalBytes - normalBytes;
+    long backlogBytes = isSuspended ? 0 : frozenBytes + totalBytes - normalBytes;
     account.setGrowingBytes(frozenBytes + totalBytes - backlogBytes);
     account.setBacklogBytes(backlogBytes);
   }
 
-  /** The chunks of a deleted index are no backlog, because its replicas are about to close. */
-  public void setIndexDeleted(boolean isDeleted) {
-    if (isDeleted != isIndexDeleted) {
-      isIndexDeleted = isDeleted;
+  /** The chunks of a suspended shard are no backlog, because the shard accepts no writes. */
+  public void setSuspended(boolean isSuspended) {
+    if (isSuspended != this.isSuspended) {
+      this.isSuspended = isSuspended;
       updateAccount();
     }
   }

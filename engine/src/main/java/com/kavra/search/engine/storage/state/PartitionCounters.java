@@ -1,7 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
-import com.kavra.search.engine.LateFields;
 import com.kavra.search.engine.PartitionStatistics;
+import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
@@ -16,7 +16,7 @@ public final class PartitionCounters {
   private long documentCount;
   private long tombstoneCount;
   private long sourceBytes;
-  private LateFields lateFields = LateFields.NONE;
+  private UnindexedFieldState unindexedFieldState = UnindexedFieldState.NONE;
   private OmittedFields omittedFields = OmittedFields.NONE;
 
   PartitionCounters(int partitionOrdinal, FieldTotals fieldTotals) {
@@ -32,8 +32,8 @@ public final class PartitionCounters {
     return fieldTotals;
   }
 
-  public LateFields getLateFields() {
-    return lateFields;
+  public UnindexedFieldState getUnindexedFieldState() {
+    return unindexedFieldState;
   }
 
   OmittedFields getOmittedFields() {
@@ -45,29 +45,31 @@ public final class PartitionCounters {
   }
 
   void setMapping(Mapping mapping) {
-    lateFields = lateFields.withMapping(mapping, nextSequenceNumber);
+    unindexedFieldState = unindexedFieldState.withMapping(mapping, nextSequenceNumber);
   }
 
   /** Adopts the state of an export, which {@code mapping} may postdate. */
-  public void setExportedLateFields(LateFields exported, Mapping mapping) {
-    lateFields = exported;
+  public void setExportedUnindexedFieldState(UnindexedFieldState exported, Mapping mapping) {
+    unindexedFieldState = exported;
     setMapping(mapping);
   }
 
   /** Must precede each write of a log entry that has {@code entryVersion}. */
-  public void updateLateFields(Mapping mapping, FeatureVersion entryVersion) {
-    lateFields =
+  public void updateUnindexedFieldState(Mapping mapping, FeatureVersion entryVersion) {
+    unindexedFieldState =
         switch (entryVersion) {
-          case V1 -> LateFields.UNKNOWN;
-          case V2 -> lateFields.resolveForWrite(mapping, nextSequenceNumber);
+          case V1 -> UnindexedFieldState.UNKNOWN;
+          case V2 -> unindexedFieldState.resolveForWrite(mapping, nextSequenceNumber);
           case V3, V4, V5, V6 ->
-              lateFields.adoptVersion3Rules(mapping, nextSequenceNumber, documentCount > 0);
+              unindexedFieldState.adoptVersion3Rules(
+                  mapping, nextSequenceNumber, documentCount > 0);
         };
   }
 
   /** Records that every document of the partition was analysed under {@code mapping}. */
-  public void clearLateFields(Mapping mapping) {
-    lateFields = LateFields.NONE.adoptVersion3Rules(mapping, 0, /* hasDocuments= */ false);
+  public void clearUnindexedFieldState(Mapping mapping) {
+    unindexedFieldState =
+        UnindexedFieldState.NONE.adoptVersion3Rules(mapping, 0, /* hasDocuments= */ false);
   }
 
   public long getNextSequenceNumber() {
@@ -103,7 +105,7 @@ public final class PartitionCounters {
     copy.documentCount = documentCount;
     copy.tombstoneCount = tombstoneCount;
     copy.sourceBytes = sourceBytes;
-    copy.lateFields = lateFields;
+    copy.unindexedFieldState = unindexedFieldState;
     copy.omittedFields = omittedFields;
     return copy;
   }
@@ -115,7 +117,7 @@ public final class PartitionCounters {
   public PartitionCounters copyForExport(Mapping mapping) {
     PartitionCounters copy = copy();
     // Every release that can be a target has the rules of version 3, and no later one changes them.
-    copy.updateLateFields(mapping, FeatureVersion.V3);
+    copy.updateUnindexedFieldState(mapping, FeatureVersion.V3);
     return copy;
   }
 
@@ -132,7 +134,7 @@ public final class PartitionCounters {
     output.writeVLong(documentCount);
     output.writeVLong(tombstoneCount);
     output.writeVLong(sourceBytes);
-    lateFields.writeTo(output);
+    unindexedFieldState.writeTo(output);
     omittedFields.writeTo(output);
   }
 
@@ -144,8 +146,10 @@ public final class PartitionCounters {
     counters.documentCount = input.readVLong();
     counters.tombstoneCount = input.readVLong();
     counters.sourceBytes = input.readVLong();
-    counters.lateFields =
-        manifestVersion == 1 ? LateFields.UNKNOWN : LateFields.readFrom(input, manifestVersion);
+    counters.unindexedFieldState =
+        manifestVersion == 1
+            ? UnindexedFieldState.UNKNOWN
+            : UnindexedFieldState.readFrom(input, manifestVersion);
     counters.omittedFields =
         manifestVersion < 3 ? OmittedFields.NONE : OmittedFields.readFrom(input);
     return counters;

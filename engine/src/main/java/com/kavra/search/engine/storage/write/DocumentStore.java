@@ -236,7 +236,7 @@ public final class DocumentStore {
 
   boolean mayHaveUnindexedField(CurrentDocument current) {
     return getCounters(current.getPartitionOrdinal())
-        .getLateFields()
+        .getUnindexedFieldState()
         .mayAffect(current.getSequenceNumber());
   }
 
@@ -285,10 +285,10 @@ public final class DocumentStore {
       FeatureVersion entryVersion) {
     byte[] source = state.source();
     if (entryVersion.isAtLeast(FeatureVersion.V3)) {
-      getCounters(partitionOrdinal).updateLateFields(getMapping(), entryVersion);
+      getCounters(partitionOrdinal).updateUnindexedFieldState(getMapping(), entryVersion);
     }
     // A move that release 0.1.0 began has the effect that it had on the replicas of that release.
-    boolean ignoresLateFields = getCounters(partitionOrdinal).getLateFields().isUnknown();
+    boolean ignoresLateFields = getCounters(partitionOrdinal).getUnindexedFieldState().isUnknown();
     if (source != null
         && current != null
         && current.isLive()

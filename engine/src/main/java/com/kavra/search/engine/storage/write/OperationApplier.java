@@ -73,7 +73,7 @@ final class OperationApplier {
       @Nullable CurrentDocument current,
       long timestampMillis) {
     OperationApplier applier = new OperationApplier(store, meter, partitionOrdinal, write, current);
-    applier.partition.updateLateFields(
+    applier.partition.updateUnindexedFieldState(
         store.getMapping(),
         meter.getBudget().isUnlimited() ? FeatureVersion.V1 : meter.getBudget().entryVersion());
     try {
@@ -336,7 +336,7 @@ final class OperationApplier {
     }
     // An entry without a budget has the effect that it had on the replicas of release 0.1.0.
     if (!meter.getBudget().isUnlimited()
-        && partition.getLateFields().mayAffect(current.getSequenceNumber())) {
+        && partition.getUnindexedFieldState().mayAffect(current.getSequenceNumber())) {
       meter.addUsedBytes(current.getSourceRecordLength());
       if (store.hasUnindexedField(current, meter.getBudget().entryVersion())) {
         try {

@@ -140,7 +140,7 @@ public final class CheckpointScheduler {
     if (((isIdle || log.isCheckpointSpaceScarce())
             && bytesSinceCheckpoint > settings.checkpointLogBytes() / IDLE_THRESHOLD_DIVISOR)
         || hasObsoleteEntries
-        || (lastOperation.isDone() && stateMachine.isCheckpointWasteful())) {
+        || (lastOperation.isDone() && stateMachine.retainsObsoleteFiles())) {
       startBackgroundCheckpoint();
     } else if (log.getFirstIndex() <= obsoleteEntries.getLastObsoleteIndex()) {
       truncateLog();

@@ -21,24 +21,25 @@ import org.apache.lucene.store.DataOutput;
  * @param dynamicRulesHash {@link Mapping#getDynamicRulesHash} of the last mapping, under those
  *     rules
  */
-public record LateFields(
+public record UnindexedFieldState(
     int fieldCount,
     boolean mayHaveUnmappedValues,
     long sequenceNumberLimit,
     boolean hasVersion3Rules,
     int dynamicRulesHash) {
   /** The state of a partition without documents. */
-  public static final LateFields NONE = new LateFields(0, false, 0, false, 0);
+  public static final UnindexedFieldState NONE = new UnindexedFieldState(0, false, 0, false, 0);
 
   /** The state of a partition that was last written by release 0.1.0, which did not record it. */
-  public static final LateFields UNKNOWN = new LateFields(0, true, Long.MAX_VALUE, false, 0);
+  public static final UnindexedFieldState UNKNOWN =
+      new UnindexedFieldState(0, true, Long.MAX_VALUE, false, 0);
 
   public boolean mayAffect(long sequenceNumber) {
     return sequenceNumber < sequenceNumberLimit;
   }
 
   /** Returns the state when {@code mapping} applies from {@code nextSequenceNumber} on. */
-  public LateFields withMapping(Mapping mapping, long nextSequenceNumber) {
+  public UnindexedFieldState withMapping(Mapping mapping, long nextSequenceNumber) {
     if (isUnknown()) {
       return this;
     }
@@ -60,7 +61,7 @@ public record LateFields(
                 mode ->
                     mode == DynamicMode.FALSE
                         || (hasVersion3Rules && mode == DynamicMode.FALSE_ALLOW_TEMPLATES));
-    return new LateFields(
+    return new UnindexedFieldState(
         mapping.getFields().size(),
         mayHaveUnmappedValues || ignoresUnmappedValues,
         hasLateField || (mayHaveUnmappedValues && rulesHash != dynamicRulesHash)
@@ -74,23 +75,24 @@ public record LateFields(
    * Returns the state before a write that has a budget. Only such a write ends {@link #UNKNOWN},
    * since it has the same log index on every replica, and their checkpoints do not.
    */
-  public LateFields resolveForWrite(Mapping mapping, long nextSequenceNumber) {
+  public UnindexedFieldState resolveForWrite(Mapping mapping, long nextSequenceNumber) {
     if (nextSequenceNumber == 0) {
       return NONE.withMapping(mapping, 0);
     }
     return isUnknown()
-        ? new LateFields(mapping.getFields().size(), true, nextSequenceNumber, false, 0)
+        ? new UnindexedFieldState(mapping.getFields().size(), true, nextSequenceNumber, false, 0)
         : this;
   }
 
   /**
    * Returns the state before a write of version 3. The earlier rules may have missed any document.
    */
-  public LateFields adoptVersion3Rules(
+  public UnindexedFieldState adoptVersion3Rules(
       Mapping mapping, long nextSequenceNumber, boolean hasDocuments) {
     return hasVersion3Rules
         ? this
-        : new LateFields(mapping.getFields().size(), hasDocuments, nextSequenceNumber, true, 0)
+        : new UnindexedFieldState(
+                mapping.getFields().size(), hasDocuments, nextSequenceNumber, true, 0)
             .withMapping(mapping, nextSequenceNumber);
   }
 
@@ -112,8 +114,9 @@ public record LateFields(
     output.writeInt(dynamicRulesHash);
   }
 
-  public static LateFields readFrom(DataInput input, int manifestVersion) throws IOException {
-    return new LateFields(
+  public static UnindexedFieldState readFrom(DataInput input, int manifestVersion)
+      throws IOException {
+    return new UnindexedFieldState(
         input.readVInt(),
         input.readByte() != 0,
         input.readVLong(),

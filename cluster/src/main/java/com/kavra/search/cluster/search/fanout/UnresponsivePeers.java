@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * answered a probe for the sub-request, which nodes that fail together have not done for a retry.
  * Confined to its {@link ReadScope}.
  */
-final class SilencedPeers {
+final class UnresponsivePeers {
   private static final int MAX_SILENCED_COUNT = 2;
 
   private final List<NodeId> exitedNodes = new ArrayList<>(0);

@@ -14,14 +14,14 @@ import java.util.Map;
  * first. Their outgoing moves need space too, so incoming ones that went first could block them for
  * ever. Used for one run of the planner.
  */
-final class ScarceDisks {
+final class LowDiskSpaceNodes {
   /** The files of a partition, and their merges, take up to this multiple of its JSON. */
   static final int DISK_BYTES_PER_SOURCE_BYTE = 2;
 
   private final ClusterMap map;
   private final SetMultimap<NodeId, ShardId> sourcesByScarceNode = HashMultimap.create();
 
-  ScarceDisks(
+  LowDiskSpaceNodes(
       ClusterMap map, ReplicaStates states, GenerationSizes sizes, List<PlannedMove> plannedMoves) {
     this.map = map;
     Map<NodeId, Long> incomingBytesByNode = new HashMap<>();

@@ -7,74 +7,74 @@ import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
 
 /** An operation on each lane of two registers. One with a single operand ignores {@code right}. */
-interface VectorKernel {
-  VectorKernel AND =
+interface SimdKernel {
+  SimdKernel AND =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] & right[i];
         }
       };
-  VectorKernel AND_NOT =
+  SimdKernel AND_NOT =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] & ~right[i];
         }
       };
-  VectorKernel OR =
+  SimdKernel OR =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] | right[i];
         }
       };
-  VectorKernel ADD_LONGS =
+  SimdKernel ADD_LONGS =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] + right[i];
         }
       };
-  VectorKernel SUBTRACT_LONGS =
+  SimdKernel SUBTRACT_LONGS =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] - right[i];
         }
       };
-  VectorKernel MULTIPLY_LONGS =
+  SimdKernel MULTIPLY_LONGS =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = left[i] * right[i];
         }
       };
-  VectorKernel EQUAL_LONGS =
+  SimdKernel EQUAL_LONGS =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = ~((left[i] - right[i]) | (right[i] - left[i])) >> (Long.SIZE - 1);
         }
       };
-  VectorKernel ADD_DOUBLES =
+  SimdKernel ADD_DOUBLES =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) + longBitsToDouble(right[i]));
         }
       };
-  VectorKernel SUBTRACT_DOUBLES =
+  SimdKernel SUBTRACT_DOUBLES =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) - longBitsToDouble(right[i]));
         }
       };
-  VectorKernel MULTIPLY_DOUBLES =
+  SimdKernel MULTIPLY_DOUBLES =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) * longBitsToDouble(right[i]));
         }
       };
-  VectorKernel DIVIDE_DOUBLES =
+  SimdKernel DIVIDE_DOUBLES =
       (left, right, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = doubleToRawLongBits(longBitsToDouble(left[i]) / longBitsToDouble(right[i]));
         }
       };
-  VectorKernel LONG_TO_DOUBLE =
+  SimdKernel LONG_TO_DOUBLE =
       (left, _, output, count) -> {
         for (int i = 0; i < count; i++) {
           output[i] = doubleToRawLongBits((double) left[i]);
@@ -86,7 +86,7 @@ interface VectorKernel {
   /**
    * Returns a kernel with a virtual call for each lane. The constants above compile to SIMD loops.
    */
-  static VectorKernel fromOperator(LongBinaryOperator operator) {
+  static SimdKernel fromOperator(LongBinaryOperator operator) {
     return (left, right, output, count) -> {
       for (int i = 0; i < count; i++) {
         output[i] = operator.applyAsLong(left[i], right[i]);
@@ -94,7 +94,7 @@ interface VectorKernel {
     };
   }
 
-  static VectorKernel fromDoubleOperator(DoubleBinaryOperator operator) {
+  static SimdKernel fromDoubleOperator(DoubleBinaryOperator operator) {
     return (left, right, output, count) -> {
       for (int i = 0; i < count; i++) {
         output[i] =

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * starts from many small clusters, and joins those that turn out to be alike. Used once, by one
  * thread.
  */
-final class ClusterTrainer {
+final class TopicTrainer {
   private static final int ROUND_COUNT = 3;
   private static final int ITERATIONS_PER_ROUND = 2;
 
@@ -25,7 +25,7 @@ final class ClusterTrainer {
   private final int[] termTable;
   private final int[] termCounts = new int[Classifier.MAX_CLUSTER_COUNT];
 
-  ClusterTrainer(SparseMatrix termsByDocument, int termCount) {
+  TopicTrainer(SparseMatrix termsByDocument, int termCount) {
     this.termsByDocument = termsByDocument;
     documentsByTerm = termsByDocument.transpose(termCount);
     assignment = new ClusterSeeder(termsByDocument, documentsByTerm).createAssignment();

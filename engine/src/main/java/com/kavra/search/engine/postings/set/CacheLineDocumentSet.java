@@ -23,7 +23,7 @@ import com.kavra.search.engine.postings.file.RecordReader;
  *
  * <p>The directory needs no checksum, since a container states its own range.
  */
-final class LineSet extends DocumentSet {
+final class CacheLineDocumentSet extends DocumentSet {
   private static final int CELL_FLAGS_MASK = (1 << Containers.CELLS_PER_BLOCK) - 1;
 
   /** Below this mean, dense and sparse blocks alternate by chance, and share their containers. */
@@ -41,7 +41,7 @@ final class LineSet extends DocumentSet {
   private final long directoryOffset;
   private final long containersOffset;
 
-  LineSet(CheckedFile file, long offset, int size, int maxDocument) {
+  CacheLineDocumentSet(CheckedFile file, long offset, int size, int maxDocument) {
     super(size);
     this.file = file;
     cellCount = Math.ceilDiv(maxDocument, Containers.CELL_DOCUMENTS);

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * bitmap for each binary digit, and starts at a number from which too great a loss overflows. Not
  * thread-safe.
  */
-public final class LossCounter implements AutoCloseable {
+public final class MissedWeightCounter implements AutoCloseable {
   private final Scratch scratch;
   private final long[][] digits;
   private final long[] carries;
@@ -19,7 +19,7 @@ public final class LossCounter implements AutoCloseable {
    * Borrows arrays from {@code scratch} until {@link #close}, for the documents of {@code
    * wordCount} words.
    */
-  public LossCounter(int maxLoss, int wordCount, Scratch scratch) {
+  public MissedWeightCounter(int maxLoss, int wordCount, Scratch scratch) {
     this.scratch = scratch;
     this.maxLoss = maxLoss;
     this.wordCount = wordCount;

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** An update indexes the values of fields that were mapped after the document was written. */
-final class LateFieldsTest {
+final class UnindexedFieldStateTest {
   private static final String COLOR_MAPPING = "{\"properties\":{\"color\":{\"type\":\"keyword\"}}}";
 
   private EngineHarness harness;

@@ -1,15 +1,15 @@
 package com.kavra.search.model.script;
 
-import static com.kavra.search.model.script.VectorAssembler.ALL_LANES;
-import static com.kavra.search.model.script.VectorAssembler.NO_LANES;
+import static com.kavra.search.model.script.SimdAssembler.ALL_LANES;
+import static com.kavra.search.model.script.SimdAssembler.NO_LANES;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
-import com.kavra.search.model.script.VectorValue.Column;
-import com.kavra.search.model.script.VectorValue.Constant;
-import com.kavra.search.model.script.VectorValue.Lanes;
-import com.kavra.search.model.script.VectorValue.TermFunction;
-import com.kavra.search.model.script.VectorValue.Variant;
+import com.kavra.search.model.script.SimdValue.Column;
+import com.kavra.search.model.script.SimdValue.Constant;
+import com.kavra.search.model.script.SimdValue.Lanes;
+import com.kavra.search.model.script.SimdValue.TermFunction;
+import com.kavra.search.model.script.SimdValue.Variant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -23,17 +23,16 @@ import org.jspecify.annotations.Nullable;
  * Emits the conversions and operators of {@link Arithmetic} for each combination of operand types.
  */
 @SuppressWarnings("EnumOrdinal") // A register holds types by ordinal.
-record VectorArithmetic(VectorAssembler assembler) {
-  private static final VectorKernel LONG_TO_INT =
-      VectorKernel.fromOperator((value, _) -> (int) value);
-  private static final VectorKernel LONG_TO_FLOAT =
-      VectorKernel.fromOperator((value, _) -> doubleToRawLongBits((float) value));
-  private static final VectorKernel DOUBLE_TO_INT =
-      VectorKernel.fromOperator((bits, _) -> (int) longBitsToDouble(bits));
-  private static final VectorKernel DOUBLE_TO_LONG =
-      VectorKernel.fromOperator((bits, _) -> (long) longBitsToDouble(bits));
-  private static final VectorKernel DOUBLE_TO_FLOAT =
-      VectorKernel.fromDoubleOperator((value, _) -> (float) value);
+record SimdArithmetic(SimdAssembler assembler) {
+  private static final SimdKernel LONG_TO_INT = SimdKernel.fromOperator((value, _) -> (int) value);
+  private static final SimdKernel LONG_TO_FLOAT =
+      SimdKernel.fromOperator((value, _) -> doubleToRawLongBits((float) value));
+  private static final SimdKernel DOUBLE_TO_INT =
+      SimdKernel.fromOperator((bits, _) -> (int) longBitsToDouble(bits));
+  private static final SimdKernel DOUBLE_TO_LONG =
+      SimdKernel.fromOperator((bits, _) -> (long) longBitsToDouble(bits));
+  private static final SimdKernel DOUBLE_TO_FLOAT =
+      SimdKernel.fromDoubleOperator((value, _) -> (float) value);
 
   /** Returns the content of a lane that holds {@code value}, or 0 if it is not primitive. */
   static long encodeValue(@Nullable Object value) {
@@ -49,7 +48,7 @@ record VectorArithmetic(VectorAssembler assembler) {
   /**
    * Returns the variants of {@code value} that have an accepted type, and defers the other lanes.
    */
-  List<Variant> requireTypes(VectorValue value, Predicate<ScriptType> isAccepted) {
+  List<Variant> requireTypes(SimdValue value, Predicate<ScriptType> isAccepted) {
     List<Variant> variants = listVariants(value);
     List<Variant> accepted =
         variants.stream().filter(variant -> isAccepted.test(variant.type())).toList();
@@ -61,7 +60,7 @@ record VectorArithmetic(VectorAssembler assembler) {
   }
 
   /** Returns the register of {@code value} as a {@code type}, which is primitive. */
-  int convertValue(VectorValue value, ScriptType type, boolean mayNarrow) {
+  int convertValue(SimdValue value, ScriptType type, boolean mayNarrow) {
     List<Variant> converted = new ArrayList<>();
     for (Variant variant : requireTypes(value, other -> type.isConvertibleFrom(other, mayNarrow))) {
       converted.add(new Variant(type, variant.mask(), convertVariant(variant, type)));
@@ -71,7 +70,7 @@ record VectorArithmetic(VectorAssembler assembler) {
         : mergeVariants(converted).variants().getFirst().register();
   }
 
-  int convertToDouble(VectorValue value) {
+  int convertToDouble(SimdValue value) {
     return convertValue(value, ScriptType.DOUBLE, /* mayNarrow= */ false);
   }
 
@@ -95,7 +94,7 @@ record VectorArithmetic(VectorAssembler assembler) {
   }
 
   /** With {@code keepsLeftType}, the result is cast as that of a compound assignment is. */
-  Lanes applyOperator(Opcode opcode, VectorValue left, VectorValue right, boolean keepsLeftType) {
+  Lanes applyOperator(Opcode opcode, SimdValue left, SimdValue right, boolean keepsLeftType) {
     List<Variant> rightVariants = requireTypes(right, ScriptType::isNumeric);
     List<Variant> results = new ArrayList<>();
     for (Variant first : requireTypes(left, ScriptType::isNumeric)) {
@@ -114,14 +113,14 @@ record VectorArithmetic(VectorAssembler assembler) {
     ScriptType type = ScriptType.promoteTypes(first.type(), second.type());
     int mask = assembler.emitAnd(first.mask(), second.mask());
     int right = convertVariant(second, type);
-    VectorKernel kernel = isIntegral(type) ? findLongKernel(opcode) : findDoubleKernel(opcode);
+    SimdKernel kernel = isIntegral(type) ? findLongKernel(opcode) : findDoubleKernel(opcode);
     if (kernel == null) {
       assembler.deferLanes(mask);
       return new Variant(type, mask, NO_LANES);
     }
     if (isIntegral(type) && (opcode == Opcode.DIVIDE || opcode == Opcode.REMAINDER)) {
       assembler.deferLanes(
-          assembler.emitAnd(mask, assembler.emitKernel(VectorKernel.EQUAL_LONGS, right, NO_LANES)));
+          assembler.emitAnd(mask, assembler.emitKernel(SimdKernel.EQUAL_LONGS, right, NO_LANES)));
     }
     int result = assembler.emitKernel(kernel, convertVariant(first, type), right);
     if (opcode.isComparison()) {
@@ -133,18 +132,18 @@ record VectorArithmetic(VectorAssembler assembler) {
   }
 
   /** Defers the lanes for which {@code value} fails, although nothing may use it. */
-  void deferFailures(VectorValue value) {
+  void deferFailures(SimdValue value) {
     if (value instanceof TermFunction function) {
       assembler.deferLanes(matchType(assembler.emitLookup(function), ScriptType.DEF));
     }
   }
 
-  private int matchType(VectorProgram.LookUpTerms lookup, ScriptType type) {
+  private int matchType(SimdProgram.LookUpTerms lookup, ScriptType type) {
     return assembler.emitKernel(
-        VectorKernel.EQUAL_LONGS, lookup.types(), assembler.emitConstant(type.ordinal()));
+        SimdKernel.EQUAL_LONGS, lookup.types(), assembler.emitConstant(type.ordinal()));
   }
 
-  private List<Variant> listVariants(VectorValue value) {
+  private List<Variant> listVariants(SimdValue value) {
     Set<ScriptType> primitiveTypes = EnumSet.range(ScriptType.BOOLEAN, ScriptType.DOUBLE);
     return switch (value) {
       case Lanes lanes -> lanes.variants();
@@ -155,7 +154,7 @@ record VectorArithmetic(VectorAssembler assembler) {
                   ALL_LANES,
                   assembler.emitConstant(encodeValue(constant.value()))));
       case TermFunction function -> {
-        VectorProgram.LookUpTerms lookup = assembler.emitLookup(function);
+        SimdProgram.LookUpTerms lookup = assembler.emitLookup(function);
         yield primitiveTypes.stream()
             .map(type -> new Variant(type, matchType(lookup, type), lookup.values()))
             .toList();
@@ -165,13 +164,13 @@ record VectorArithmetic(VectorAssembler assembler) {
   }
 
   private int convertVariant(Variant variant, ScriptType type) {
-    VectorKernel kernel =
+    SimdKernel kernel =
         switch (variant.type()) {
           case INT, LONG ->
               switch (type) {
                 case INT -> LONG_TO_INT;
                 case FLOAT -> LONG_TO_FLOAT;
-                case DOUBLE -> VectorKernel.LONG_TO_DOUBLE;
+                case DOUBLE -> SimdKernel.LONG_TO_DOUBLE;
                 default -> null;
               };
           default ->
@@ -191,50 +190,50 @@ record VectorArithmetic(VectorAssembler assembler) {
     return type == ScriptType.INT || type == ScriptType.LONG;
   }
 
-  private static @Nullable VectorKernel findLongKernel(Opcode opcode) {
+  private static @Nullable SimdKernel findLongKernel(Opcode opcode) {
     return switch (opcode) {
-      case ADD -> VectorKernel.ADD_LONGS;
-      case SUBTRACT -> VectorKernel.SUBTRACT_LONGS;
-      case MULTIPLY -> VectorKernel.MULTIPLY_LONGS;
-      case DIVIDE -> VectorKernel.fromOperator((left, right) -> right == 0 ? 0 : left / right);
-      case REMAINDER -> VectorKernel.fromOperator((left, right) -> right == 0 ? 0 : left % right);
-      case BITWISE_AND -> VectorKernel.AND;
-      case BITWISE_OR -> VectorKernel.OR;
-      case BITWISE_XOR -> VectorKernel.fromOperator((left, right) -> left ^ right);
-      case EQUAL -> VectorKernel.EQUAL_LONGS;
-      case NOT_EQUAL -> VectorKernel.fromOperator((left, right) -> left != right ? -1 : 0);
-      case LESS -> VectorKernel.fromOperator((left, right) -> left < right ? -1 : 0);
-      case LESS_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left <= right ? -1 : 0);
-      case GREATER -> VectorKernel.fromOperator((left, right) -> left > right ? -1 : 0);
-      case GREATER_OR_EQUAL -> VectorKernel.fromOperator((left, right) -> left >= right ? -1 : 0);
+      case ADD -> SimdKernel.ADD_LONGS;
+      case SUBTRACT -> SimdKernel.SUBTRACT_LONGS;
+      case MULTIPLY -> SimdKernel.MULTIPLY_LONGS;
+      case DIVIDE -> SimdKernel.fromOperator((left, right) -> right == 0 ? 0 : left / right);
+      case REMAINDER -> SimdKernel.fromOperator((left, right) -> right == 0 ? 0 : left % right);
+      case BITWISE_AND -> SimdKernel.AND;
+      case BITWISE_OR -> SimdKernel.OR;
+      case BITWISE_XOR -> SimdKernel.fromOperator((left, right) -> left ^ right);
+      case EQUAL -> SimdKernel.EQUAL_LONGS;
+      case NOT_EQUAL -> SimdKernel.fromOperator((left, right) -> left != right ? -1 : 0);
+      case LESS -> SimdKernel.fromOperator((left, right) -> left < right ? -1 : 0);
+      case LESS_OR_EQUAL -> SimdKernel.fromOperator((left, right) -> left <= right ? -1 : 0);
+      case GREATER -> SimdKernel.fromOperator((left, right) -> left > right ? -1 : 0);
+      case GREATER_OR_EQUAL -> SimdKernel.fromOperator((left, right) -> left >= right ? -1 : 0);
       default -> null;
     };
   }
 
-  private static @Nullable VectorKernel findDoubleKernel(Opcode opcode) {
+  private static @Nullable SimdKernel findDoubleKernel(Opcode opcode) {
     return switch (opcode) {
-      case ADD -> VectorKernel.ADD_DOUBLES;
-      case SUBTRACT -> VectorKernel.SUBTRACT_DOUBLES;
-      case MULTIPLY -> VectorKernel.MULTIPLY_DOUBLES;
-      case DIVIDE -> VectorKernel.DIVIDE_DOUBLES;
-      case REMAINDER -> VectorKernel.fromDoubleOperator((left, right) -> left % right);
+      case ADD -> SimdKernel.ADD_DOUBLES;
+      case SUBTRACT -> SimdKernel.SUBTRACT_DOUBLES;
+      case MULTIPLY -> SimdKernel.MULTIPLY_DOUBLES;
+      case DIVIDE -> SimdKernel.DIVIDE_DOUBLES;
+      case REMAINDER -> SimdKernel.fromDoubleOperator((left, right) -> left % right);
       case EQUAL ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) == longBitsToDouble(right) ? -1 : 0);
       case NOT_EQUAL ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) != longBitsToDouble(right) ? -1 : 0);
       case LESS ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) < longBitsToDouble(right) ? -1 : 0);
       case LESS_OR_EQUAL ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) <= longBitsToDouble(right) ? -1 : 0);
       case GREATER ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) > longBitsToDouble(right) ? -1 : 0);
       case GREATER_OR_EQUAL ->
-          VectorKernel.fromOperator(
+          SimdKernel.fromOperator(
               (left, right) -> longBitsToDouble(left) >= longBitsToDouble(right) ? -1 : 0);
       default -> null;
     };

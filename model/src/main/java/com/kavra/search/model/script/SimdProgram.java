@@ -11,7 +11,7 @@ import java.util.Map;
  * @param constants by register, the value of all its lanes
  * @param resultRegister has NaN for the documents that need the interpreter
  */
-record VectorProgram(
+record SimdProgram(
     Map<Integer, Long> constants,
     List<Instruction> instructions,
     int registerCount,
@@ -19,7 +19,7 @@ record VectorProgram(
   /** One step of a program. */
   sealed interface Instruction {}
 
-  record Compute(VectorKernel kernel, int left, int right, int output) implements Instruction {}
+  record Compute(SimdKernel kernel, int left, int right, int output) implements Instruction {}
 
   record LoadScores(int output) implements Instruction {}
 

@@ -9,10 +9,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Allocates the registers of a {@link VectorProgram}, and tracks which lanes its code applies to.
- */
-final class VectorAssembler {
+/** Allocates the registers of a {@link SimdProgram}, and tracks which lanes its code applies to. */
+final class SimdAssembler {
   /** The register of the constant 0. */
   static final int NO_LANES = 0;
 
@@ -22,13 +20,13 @@ final class VectorAssembler {
   /** Bounds the memory of an evaluation. A script that needs more is interpreted. */
   private static final int MAX_REGISTER_COUNT = 1024;
 
-  private record Operation(VectorKernel kernel, int left, int right) {}
+  private record Operation(SimdKernel kernel, int left, int right) {}
 
   private final BiMap<Long, Integer> registersByConstant =
       HashBiMap.create(Map.of(0L, NO_LANES, -1L, ALL_LANES));
   private final Map<Operation, Integer> registersByOperation = new HashMap<>();
-  private final List<VectorProgram.Instruction> instructions = new ArrayList<>();
-  private final IdentityHashMap<VectorValue.TermFunction, VectorProgram.LookUpTerms> lookups =
+  private final List<SimdProgram.Instruction> instructions = new ArrayList<>();
+  private final IdentityHashMap<SimdValue.TermFunction, SimdProgram.LookUpTerms> lookups =
       new IdentityHashMap<>();
   private int registerCount = 2;
 
@@ -53,7 +51,7 @@ final class VectorAssembler {
     return registerCount++;
   }
 
-  void addInstruction(VectorProgram.Instruction instruction) {
+  void addInstruction(SimdProgram.Instruction instruction) {
     instructions.add(instruction);
   }
 
@@ -61,22 +59,22 @@ final class VectorAssembler {
     return registersByConstant.computeIfAbsent(bits, _ -> allocateRegister());
   }
 
-  int emitKernel(VectorKernel kernel, int left, int right) {
+  int emitKernel(SimdKernel kernel, int left, int right) {
     return registersByOperation.computeIfAbsent(
         new Operation(kernel, left, right),
         _ -> {
           int output = allocateRegister();
-          instructions.add(new VectorProgram.Compute(kernel, left, right, output));
+          instructions.add(new SimdProgram.Compute(kernel, left, right, output));
           return output;
         });
   }
 
-  VectorProgram.LookUpTerms emitLookup(VectorValue.TermFunction function) {
+  SimdProgram.LookUpTerms emitLookup(SimdValue.TermFunction function) {
     return lookups.computeIfAbsent(
         function,
         _ -> {
           var lookup =
-              new VectorProgram.LookUpTerms(
+              new SimdProgram.LookUpTerms(
                   function.expression(),
                   function.termIds(),
                   allocateRegister(),
@@ -90,23 +88,21 @@ final class VectorAssembler {
     if (left == ALL_LANES || right == NO_LANES || left == right) {
       return right;
     }
-    return right == ALL_LANES || left == NO_LANES
-        ? left
-        : emitKernel(VectorKernel.AND, left, right);
+    return right == ALL_LANES || left == NO_LANES ? left : emitKernel(SimdKernel.AND, left, right);
   }
 
   int emitOr(int left, int right) {
     if (left == NO_LANES || right == ALL_LANES || left == right) {
       return right;
     }
-    return right == NO_LANES || left == ALL_LANES ? left : emitKernel(VectorKernel.OR, left, right);
+    return right == NO_LANES || left == ALL_LANES ? left : emitKernel(SimdKernel.OR, left, right);
   }
 
   int emitAndNot(int left, int right) {
     if (left == NO_LANES || right == ALL_LANES || left == right) {
       return NO_LANES;
     }
-    return right == NO_LANES ? left : emitKernel(VectorKernel.AND_NOT, left, right);
+    return right == NO_LANES ? left : emitKernel(SimdKernel.AND_NOT, left, right);
   }
 
   /**
@@ -124,17 +120,17 @@ final class VectorAssembler {
   }
 
   /** Returns the program, without the computations that {@code result} does not depend on. */
-  VectorProgram buildProgram(int result) {
+  SimdProgram buildProgram(int result) {
     // A mask of -1 has the bits of a NaN.
     int output = emitOr(result, interpretedMask);
     if (isFull() || output == ALL_LANES) {
-      return new VectorProgram(Map.of(0, -1L), List.of(), 1, 0);
+      return new SimdProgram(Map.of(0, -1L), List.of(), 1, 0);
     }
     BitSet usedRegisters = new BitSet();
     usedRegisters.set(output);
-    List<VectorProgram.Instruction> used = new ArrayList<>();
-    for (VectorProgram.Instruction instruction : instructions.reversed()) {
-      if (instruction instanceof VectorProgram.Compute compute) {
+    List<SimdProgram.Instruction> used = new ArrayList<>();
+    for (SimdProgram.Instruction instruction : instructions.reversed()) {
+      if (instruction instanceof SimdProgram.Compute compute) {
         if (!usedRegisters.get(compute.output())) {
           continue;
         }
@@ -143,7 +139,7 @@ final class VectorAssembler {
       }
       used.add(instruction);
     }
-    return new VectorProgram(
+    return new SimdProgram(
         Map.copyOf(registersByConstant.inverse()),
         List.copyOf(used.reversed()),
         registerCount,

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  *
  * <p>Immutable.
  */
-final class ClusterModel {
+final class TopicModel {
   private static final int LENGTH_BITS = 7;
   private static final int SECTION_SHIFT = CLUSTER_BITS + LENGTH_BITS;
 
@@ -62,7 +62,7 @@ final class ClusterModel {
   private final int maxMisplacementCost;
 
   /** Trains a model on an even sample of {@code fields}. */
-  ClusterModel(List<TextField> fields, Runnable cancellationCheck) {
+  TopicModel(List<TextField> fields, Runnable cancellationCheck) {
     int documentCount = fields.stream().mapToInt(TextField::documentCount).sum();
     int strideShift =
         Integer.SIZE - Integer.numberOfLeadingZeros((documentCount - 1) / MAX_SAMPLE_COUNT);
@@ -78,7 +78,7 @@ final class ClusterModel {
     meanRowLength = 1 + sample.columns().length / Math.max(1, sample.getRowCount());
     maxRangeSize = Ints.saturatedCast(HEAP_BYTES / 6 / BYTES_PER_ENTRY / meanRowLength);
     int[] sampleTable =
-        new ClusterTrainer(sample, sampleTermIds.size()).trainTermTable(cancellationCheck);
+        new TopicTrainer(sample, sampleTermIds.size()).trainTermTable(cancellationCheck);
     Classifier classifier = new Classifier(sampleTable);
     maxShortLength =
         findQuantile(

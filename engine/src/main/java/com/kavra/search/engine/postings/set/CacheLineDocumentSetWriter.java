@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes one {@link LineSet}. Not thread-safe. */
-final class LineSetWriter {
+/** Writes one {@link CacheLineDocumentSet}. Not thread-safe. */
+final class CacheLineDocumentSetWriter {
   private final int[] members;
   private final int size;
   private final int cellCount;
@@ -26,7 +26,7 @@ final class LineSetWriter {
   private record Container(
       int firstCell, int endCell, int startRank, int endRank, boolean isBitmap) {}
 
-  private LineSetWriter(int[] members, int size, int maxDocument) {
+  private CacheLineDocumentSetWriter(int[] members, int size, int maxDocument) {
     this.members = members;
     this.size = size;
     this.cellCount = Math.ceilDiv(maxDocument, Containers.CELL_DOCUMENTS);
@@ -38,7 +38,8 @@ final class LineSetWriter {
   /** Writes the first {@code size} of {@code members}, by way of the empty {@code record}. */
   static void writeSet(
       int[] members, int size, SetLayout layout, RecordWriter record, UnitBuffer output) {
-    LineSetWriter writer = new LineSetWriter(members, size, layout.maxDocument());
+    CacheLineDocumentSetWriter writer =
+        new CacheLineDocumentSetWriter(members, size, layout.maxDocument());
     writer.planContainers(layout.minBitmapBlockSize());
     writer.writeIndex(record, output);
     writer.writeContainers(output);

@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * Does the work of snapshot jobs on the controller's node. Every job can be run again after any
  * step. Confined to the control executor.
  */
-public record JobRunner(
+public record BackupRunner(
     SnapshotContext context, ShardClient shardClient, Duration tombstoneRetention) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRunner.class);
 
   /**
    * Runs {@code job}, and stops soon after {@code isActive} turns false. A restore leaves its

@@ -1,17 +1,17 @@
 package com.kavra.search.model.script;
 
-import static com.kavra.search.model.script.VectorAssembler.ALL_LANES;
-import static com.kavra.search.model.script.VectorAssembler.NO_LANES;
+import static com.kavra.search.model.script.SimdAssembler.ALL_LANES;
+import static com.kavra.search.model.script.SimdAssembler.NO_LANES;
 import static java.lang.Double.longBitsToDouble;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.script.VectorValue.Column;
-import com.kavra.search.model.script.VectorValue.Constant;
-import com.kavra.search.model.script.VectorValue.Lanes;
-import com.kavra.search.model.script.VectorValue.TermFunction;
-import com.kavra.search.model.script.VectorValue.Variant;
+import com.kavra.search.model.script.SimdValue.Column;
+import com.kavra.search.model.script.SimdValue.Constant;
+import com.kavra.search.model.script.SimdValue.Lanes;
+import com.kavra.search.model.script.SimdValue.TermFunction;
+import com.kavra.search.model.script.SimdValue.Variant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,23 +21,23 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles a search script to a {@link VectorProgram} by executing it symbolically, which ends
+ * Compiles a search script to a {@link SimdProgram} by executing it symbolically, which ends
  * because a script has no loops. Parameters are folded, both branches of a condition run under
  * masks, and a lane that reaches an error or an operation without a kernel is deferred to the
  * interpreter.
  */
-final class VectorCompiler {
+final class SimdCompiler {
   /** Each use of a variable repeats its expression, which could otherwise grow exponentially. */
   private static final int MAX_TERM_FUNCTION_NODE_COUNT = 64;
 
-  private final VectorAssembler assembler = new VectorAssembler();
-  private final VectorArithmetic arithmetic = new VectorArithmetic(assembler);
-  private final VectorValue[] slots;
+  private final SimdAssembler assembler = new SimdAssembler();
+  private final SimdArithmetic arithmetic = new SimdArithmetic(assembler);
+  private final SimdValue[] slots;
   private final WorkMeter meter;
   private final Runnable preemptionPoll;
   private int resultRegister = NO_LANES;
 
-  VectorCompiler(
+  SimdCompiler(
       @Nullable Object params,
       int firstFieldSlot,
       List<FieldMapping> fields,
@@ -45,16 +45,15 @@ final class VectorCompiler {
       Runnable preemptionPoll) {
     this.meter = meter;
     this.preemptionPoll = preemptionPoll;
-    slots = new VectorValue[firstFieldSlot + fields.size()];
-    Arrays.fill(slots, VectorValue.UNDEFINED);
+    slots = new SimdValue[firstFieldSlot + fields.size()];
+    Arrays.fill(slots, SimdValue.UNDEFINED);
     int scores = assembler.allocateRegister();
-    assembler.addInstruction(new VectorProgram.LoadScores(scores));
+    assembler.addInstruction(new SimdProgram.LoadScores(scores));
     slots[SearchScript.SCORE_SLOT] = new Lanes(ScriptType.DOUBLE, scores);
     slots[SearchScript.PARAMS_SLOT] = new Constant(params);
     for (int i = 0; i < fields.size(); i++) {
       var load =
-          new VectorProgram.LoadField(
-              i, assembler.allocateRegister(), assembler.allocateRegister());
+          new SimdProgram.LoadField(i, assembler.allocateRegister(), assembler.allocateRegister());
       assembler.addInstruction(load);
       int slot = firstFieldSlot + i;
       slots[slot] =
@@ -70,7 +69,7 @@ final class VectorCompiler {
     }
   }
 
-  VectorProgram compileScript(ScriptNode root) {
+  SimdProgram compileScript(ScriptNode root) {
     compileStatement(root, /* isResult= */ true);
     return assembler.buildProgram(resultRegister);
   }
@@ -101,7 +100,7 @@ final class VectorCompiler {
         assembler.setActiveMask(assembler.emitOr(continuingMask, assembler.getActiveMask()));
       }
       default -> {
-        VectorValue value = compileExpression(node);
+        SimdValue value = compileExpression(node);
         arithmetic.deferFailures(value);
         if (isResult) {
           resultRegister =
@@ -118,10 +117,10 @@ final class VectorCompiler {
         compileExpression(node), ScriptType.BOOLEAN, /* mayNarrow= */ false);
   }
 
-  private VectorValue compileExpression(ScriptNode node) {
+  private SimdValue compileExpression(ScriptNode node) {
     preemptionPoll.run();
     if (assembler.isFull()) {
-      return VectorValue.UNDEFINED;
+      return SimdValue.UNDEFINED;
     }
     return switch (node.opcode()) {
       case VARIABLE -> slots[node.getIntOperand()];
@@ -157,8 +156,8 @@ final class VectorCompiler {
   /**
    * Evaluates {@code first} in the lanes of {@code condition}, and {@code second} in the others.
    */
-  private VectorValue selectValue(
-      int condition, Supplier<VectorValue> first, Supplier<VectorValue> second) {
+  private SimdValue selectValue(
+      int condition, Supplier<SimdValue> first, Supplier<SimdValue> second) {
     if (condition == ALL_LANES || condition == NO_LANES) {
       return (condition == ALL_LANES ? first : second).get();
     }
@@ -167,7 +166,7 @@ final class VectorCompiler {
     return arithmetic.mergeVariants(variants);
   }
 
-  private List<Variant> compileBranch(int condition, Supplier<VectorValue> branch) {
+  private List<Variant> compileBranch(int condition, Supplier<SimdValue> branch) {
     int outerMask = assembler.getActiveMask();
     assembler.setActiveMask(assembler.emitAnd(outerMask, condition));
     List<Variant> variants = arithmetic.requireTypes(branch.get(), _ -> true);
@@ -182,15 +181,15 @@ final class VectorCompiler {
         .toList();
   }
 
-  private VectorValue compileAssignment(ScriptNode node) {
+  private SimdValue compileAssignment(ScriptNode node) {
     if (CollectionFunctions.isMutation(node)) {
       return deferActiveLanes();
     }
     int slot = node.getChild(0).getIntOperand();
-    VectorValue previous = slots[slot];
-    VectorValue operand = compileExpression(node.getChild(1));
+    SimdValue previous = slots[slot];
+    SimdValue operand = compileExpression(node.getChild(1));
     arithmetic.deferFailures(operand);
-    VectorValue value =
+    SimdValue value =
         node.opcode() == Opcode.ASSIGN
             ? operand
             : arithmetic.applyOperator(
@@ -201,7 +200,7 @@ final class VectorCompiler {
     int mask = assembler.getActiveMask();
     assembler.setActiveMask(ALL_LANES);
     slots[slot] =
-        VectorValue.UNDEFINED.equals(slots[slot])
+        SimdValue.UNDEFINED.equals(slots[slot])
             ? value
             : selectValue(mask, () -> value, () -> slots[slot]);
     assembler.setActiveMask(mask);
@@ -209,16 +208,16 @@ final class VectorCompiler {
   }
 
   /** Compiles a node that is a function of the values of all its children. */
-  private VectorValue compileOperation(ScriptNode node) {
+  private SimdValue compileOperation(ScriptNode node) {
     if (CollectionFunctions.isMutation(node)) {
       return deferActiveLanes();
     }
-    List<VectorValue> operands = node.children().stream().map(this::compileExpression).toList();
-    VectorValue folded = tryFoldOperation(node, operands);
+    List<SimdValue> operands = node.children().stream().map(this::compileExpression).toList();
+    SimdValue folded = tryFoldOperation(node, operands);
     if (folded != null) {
       return folded;
     }
-    VectorValue first = operands.getFirst();
+    SimdValue first = operands.getFirst();
     return switch (node.opcode()) {
       case FIELD, NULL_SAFE_FIELD, CALL, NULL_SAFE_CALL ->
           first instanceof Column column
@@ -244,11 +243,11 @@ final class VectorCompiler {
   /**
    * Returns null unless each operand is a constant or a function of one and the same keyword field.
    */
-  private @Nullable VectorValue tryFoldOperation(ScriptNode node, List<VectorValue> operands) {
+  private @Nullable SimdValue tryFoldOperation(ScriptNode node, List<SimdValue> operands) {
     List<ScriptNode> children = new ArrayList<>();
     int termIds = -1;
     int nodeCount = 1;
-    for (VectorValue operand : operands) {
+    for (SimdValue operand : operands) {
       if (operand instanceof Constant constant) {
         children.add(ScriptNode.createConstant(constant.value()));
       } else if (operand instanceof TermFunction function
@@ -273,17 +272,17 @@ final class VectorCompiler {
     }
   }
 
-  private VectorValue compileConversion(VectorValue value, ScriptType type, boolean mayNarrow) {
+  private SimdValue compileConversion(SimdValue value, ScriptType type, boolean mayNarrow) {
     if (type.isNumeric() || type == ScriptType.BOOLEAN) {
       return new Lanes(type, arithmetic.convertValue(value, type, mayNarrow));
     }
     return type == ScriptType.DEF ? value : deferActiveLanes();
   }
 
-  private VectorValue compileColumnMember(Column column, String member) {
+  private SimdValue compileColumnMember(Column column, String member) {
     int valueCounts = column.registers().valueCounts();
     int values = column.registers().firstValues();
-    int emptyMask = assembler.emitKernel(VectorKernel.EQUAL_LONGS, valueCounts, NO_LANES);
+    int emptyMask = assembler.emitKernel(SimdKernel.EQUAL_LONGS, valueCounts, NO_LANES);
     return switch (member) {
       case "size/0", "length" -> new Lanes(ScriptType.INT, valueCounts);
       case "isEmpty/0", "empty" -> new Lanes(ScriptType.BOOLEAN, emptyMask);
@@ -292,15 +291,15 @@ final class VectorCompiler {
         yield new Lanes(
             column.type(),
             column.type() == ScriptType.BOOLEAN
-                ? assembler.emitKernel(VectorKernel.SUBTRACT_LONGS, NO_LANES, values)
+                ? assembler.emitKernel(SimdKernel.SUBTRACT_LONGS, NO_LANES, values)
                 : values);
       }
       default -> deferActiveLanes();
     };
   }
 
-  private VectorValue compileFunction(String signature, List<VectorValue> operands) {
-    VectorValue first = operands.getFirst();
+  private SimdValue compileFunction(String signature, List<SimdValue> operands) {
+    SimdValue first = operands.getFirst();
     return switch (signature) {
       case "toInstant/0" -> new Lanes(ScriptType.DATE, convertToDate(first));
       case "toEpochMilli/0", "getMillis/0", "millis" ->
@@ -319,9 +318,9 @@ final class VectorCompiler {
         int value = arithmetic.convertToDouble(first);
         int sum =
             assembler.emitKernel(
-                VectorKernel.ADD_DOUBLES, arithmetic.convertToDouble(operands.get(1)), value);
+                SimdKernel.ADD_DOUBLES, arithmetic.convertToDouble(operands.get(1)), value);
         yield new Lanes(
-            ScriptType.DOUBLE, assembler.emitKernel(VectorKernel.DIVIDE_DOUBLES, value, sum));
+            ScriptType.DOUBLE, assembler.emitKernel(SimdKernel.DIVIDE_DOUBLES, value, sum));
       }
       case "sigmoid/3" ->
           compileFunction(
@@ -336,7 +335,7 @@ final class VectorCompiler {
             : new Lanes(
                 ScriptType.DOUBLE,
                 assembler.emitKernel(
-                    VectorKernel.fromDoubleOperator(function),
+                    SimdKernel.fromDoubleOperator(function),
                     arithmetic.convertToDouble(first),
                     arithmetic.convertToDouble(operands.getLast())));
       }
@@ -346,15 +345,15 @@ final class VectorCompiler {
   private Lanes computeLong(int operand, LongBinaryOperator operator) {
     return new Lanes(
         ScriptType.LONG,
-        assembler.emitKernel(VectorKernel.fromOperator(operator), operand, NO_LANES));
+        assembler.emitKernel(SimdKernel.fromOperator(operator), operand, NO_LANES));
   }
 
-  private int convertToDate(VectorValue value) {
+  private int convertToDate(SimdValue value) {
     return arithmetic.convertValue(value, ScriptType.DATE, /* mayNarrow= */ false);
   }
 
-  private VectorValue deferActiveLanes() {
+  private SimdValue deferActiveLanes() {
     assembler.deferLanes(ALL_LANES);
-    return VectorValue.UNDEFINED;
+    return SimdValue.UNDEFINED;
   }
 }

@@ -6,10 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * Runs the {@link VectorProgram} of a script, with no allocation for a document. Not thread-safe.
- */
-public final class VectorEvaluator {
+/** Runs the {@link SimdProgram} of a script, with no allocation for a document. Not thread-safe. */
+public final class SimdEvaluator {
   /** The registers of a typical script then fit in the processor's first-level cache. */
   private static final int LANE_COUNT = 256;
 
@@ -19,7 +17,7 @@ public final class VectorEvaluator {
   private static final int TERM_CACHE_ENTRY_LENGTH = 3;
 
   private final SearchScript script;
-  private final VectorProgram program;
+  private final SimdProgram program;
   private final Runnable preemptionPoll;
   private final long[][] registers;
   private final int[] laneDocuments = new int[LANE_COUNT];
@@ -29,7 +27,7 @@ public final class VectorEvaluator {
 
   private List<ScriptField> currentFields = List.of();
 
-  public VectorEvaluator(SearchScript script, Runnable preemptionPoll) {
+  public SimdEvaluator(SearchScript script, Runnable preemptionPoll) {
     this.script = script;
     this.preemptionPoll = preemptionPoll;
     program = script.getVectorProgram();
@@ -39,9 +37,9 @@ public final class VectorEvaluator {
 
   /** Returns the memory that an evaluator of {@code script} allocates. */
   public static long estimateMemoryBytes(SearchScript script) {
-    VectorProgram program = script.getVectorProgram();
+    SimdProgram program = script.getVectorProgram();
     long cacheCount =
-        program.instructions().stream().filter(VectorProgram.LookUpTerms.class::isInstance).count();
+        program.instructions().stream().filter(SimdProgram.LookUpTerms.class::isInstance).count();
     return Long.BYTES
         * ((long) program.registerCount() * LANE_COUNT
             + cacheCount * TERM_CACHE_SIZE * TERM_CACHE_ENTRY_LENGTH);
@@ -61,7 +59,7 @@ public final class VectorEvaluator {
     for (int start = 0; start < count; start += LANE_COUNT) {
       int laneCount = Math.min(LANE_COUNT, count - start);
       System.arraycopy(documents, start, laneDocuments, 0, laneCount);
-      for (VectorProgram.Instruction instruction : program.instructions()) {
+      for (SimdProgram.Instruction instruction : program.instructions()) {
         preemptionPoll.run();
         executeInstruction(instruction, scores, start, laneCount);
       }
@@ -72,26 +70,26 @@ public final class VectorEvaluator {
   }
 
   private void executeInstruction(
-      VectorProgram.Instruction instruction, float[] scores, int start, int laneCount) {
+      SimdProgram.Instruction instruction, float[] scores, int start, int laneCount) {
     switch (instruction) {
-      case VectorProgram.Compute(VectorKernel kernel, int left, int right, int output) ->
+      case SimdProgram.Compute(SimdKernel kernel, int left, int right, int output) ->
           kernel.computeLanes(registers[left], registers[right], registers[output], laneCount);
-      case VectorProgram.LoadField(int fieldIndex, int valueCounts, int firstValues) ->
+      case SimdProgram.LoadField(int fieldIndex, int valueCounts, int firstValues) ->
           currentFields
               .get(fieldIndex)
               .gatherValues(
                   laneDocuments, laneCount, registers[valueCounts], registers[firstValues]);
-      case VectorProgram.LoadScores(int output) -> {
+      case SimdProgram.LoadScores(int output) -> {
         long[] lanes = registers[output];
         for (int i = 0; i < laneCount; i++) {
           lanes[i] = Double.doubleToRawLongBits(scores[start + i]);
         }
       }
-      case VectorProgram.LookUpTerms lookup -> lookUpTerms(lookup, laneCount);
+      case SimdProgram.LookUpTerms lookup -> lookUpTerms(lookup, laneCount);
     }
   }
 
-  private void lookUpTerms(VectorProgram.LookUpTerms lookup, int laneCount) {
+  private void lookUpTerms(SimdProgram.LookUpTerms lookup, int laneCount) {
     long[] cache = termCaches.computeIfAbsent(lookup.values(), _ -> createTermCache());
     long[] termIds = registers[lookup.termIds()];
     long[] types = registers[lookup.types()];
@@ -115,7 +113,7 @@ public final class VectorEvaluator {
     try {
       Object value = script.interpretTree(expression, currentFields, document, 0);
       cache[offset + 1] = ScriptType.fromValue(value).ordinal();
-      cache[offset + 2] = VectorArithmetic.encodeValue(value);
+      cache[offset + 2] = SimdArithmetic.encodeValue(value);
     } catch (KavraException _) {
       cache[offset + 1] = ScriptType.DEF.ordinal();
     }
