@@ -78,15 +78,21 @@ public record SearchResponse(
   }
 
   /** The hits of one bucket or collapsed group, as {@code options} select them. */
-  public record InnerHits(SearchRequest options, long hitCount, float maxScore, List<Hit> hits) {}
+  public record InnerHits(SearchRequest options, long hitCount, float maxScore, List<Hit> hits) {
+    /** Returns the hits of {@code result}, whose documents are in {@code fetchedHits}. */
+    public static InnerHits fromTopHits(
+        AggregationResult.TopHitsResult result, Map<RankedHit, Hit> fetchedHits) {
+      return new InnerHits(
+          result.options(),
+          result.hitCount(),
+          result.maxScore(),
+          Lists.transform(result.hits(), hit -> requireNonNull(fetchedHits.get(hit))));
+    }
+  }
 
   /** Returns the fetched hits of one of this response's aggregations. */
   public InnerHits getTopHits(AggregationResult.TopHitsResult result) {
-    return new InnerHits(
-        result.options(),
-        result.hitCount(),
-        result.maxScore(),
-        Lists.transform(result.hits(), hit -> requireNonNull(aggregatedHits.get(hit))));
+    return InnerHits.fromTopHits(result, aggregatedHits);
   }
 
   /** Returns this response with another page. */

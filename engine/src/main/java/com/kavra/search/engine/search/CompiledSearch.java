@@ -95,6 +95,13 @@ public final class CompiledSearch {
                 .map(stage -> compiler.compileScoring(stage.query()))
                 .toList();
     namedQueries = NamedPlans.compile(request.namedQueries(), compiler);
+    if (request.collapse() != null
+        && request.collapse().scoresInnerHits()
+        && !sort.needsScores()
+        && schema.featureVersion().isAtLeast(FeatureVersion.V6)) {
+      // Adds the statistics keys of the inner hits, which are found on the same snapshots.
+      compiler.createRepeatCompiler().compileScoring(request.query());
+    }
     clauseCount = compiler.getClauseCount();
   }
 

@@ -16,8 +16,9 @@ import tools.jackson.databind.node.ObjectNode;
  * group.
  *
  * @param innerHits by name, the options of a {@code top_hits} aggregation over each group
+ * @param scoresInnerHits whether any of {@code innerHits} may need scores
  */
-public record Collapse(String field, Map<String, ObjectNode> innerHits) {
+public record Collapse(String field, Map<String, ObjectNode> innerHits, boolean scoresInnerHits) {
 
   static Collapse read(JsonCursor cursor, QueryParser queryParser) {
     String field = null;
@@ -32,12 +33,15 @@ public record Collapse(String field, Map<String, ObjectNode> innerHits) {
     }
     field = require(field, "collapse", "field");
     Map<String, ObjectNode> innerHits = new LinkedHashMap<>();
+    boolean scoresInnerHits = false;
     for (byte[] definition : definitions) {
       ObjectNode options = RequestTrees.parseObject(definition);
       String name = InnerHitsRequest.removeName(options, field, innerHits.keySet());
-      cursor.requireVersion5(InnerHitsRequest.parseOptions(options, List.of()).version5Syntax());
+      SearchRequest parsed = InnerHitsRequest.parseOptions(options, List.of());
+      cursor.requireVersion5(parsed.version5Syntax());
+      scoresInnerHits |= parsed.mayNeedScores();
       innerHits.put(name, options);
     }
-    return new Collapse(field, innerHits);
+    return new Collapse(field, innerHits, scoresInnerHits);
   }
 }

@@ -65,6 +65,21 @@ public record SearchRequest(
   /** {@code track_total_hits: true}. */
   public static final int TRACK_ALL_HITS = Integer.MAX_VALUE;
 
+  /** Returns whether the hits are collapsed, and show the {@code inner_hits} of their groups. */
+  public boolean hasCollapsedInnerHits() {
+    return collapse != null && !collapse.innerHits().isEmpty();
+  }
+
+  /**
+   * Returns whether the hits carry a score, or are sorted by it or by a script that may read it.
+   */
+  boolean mayNeedScores() {
+    return trackScores
+        || sort.isEmpty()
+        || sort.stream()
+            .anyMatch(key -> key instanceof SortKey.Score || key instanceof SortKey.Script);
+  }
+
   /** Throws a 400 if {@code from + size} exceeds {@code maxWindow}. */
   public void checkWindow(int maxWindow) {
     long window = (long) from + size;

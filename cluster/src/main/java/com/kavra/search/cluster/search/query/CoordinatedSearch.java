@@ -244,9 +244,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                 replicas.recordReplies(Lists.transform(results, NodeResult::getReply), map);
               }
               if (pointInTime != null || confirmStatistics(indices, results)) {
-                ResultPhases phases =
-                    new ResultPhases(context, indices, new NodeResults(context, query, results));
-                return phases
+                NodeResults nodes = new NodeResults(context, query, results);
+                ResultPhases phases = new ResultPhases(context, indices, nodes);
+                return new GroupPhase(context, phases, nodes)
                     .createResponse()
                     .thenCompose(
                         page -> {

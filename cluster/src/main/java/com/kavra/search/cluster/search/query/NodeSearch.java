@@ -98,8 +98,37 @@ final class NodeSearch {
   /** Computes the buckets of {@code selection}. */
   CompletableFuture<QueryResult> aggregateTerms(TermsSelection selection) {
     read.releaseMemoryBeyond(estimateRetainedBytes());
+    return aggregateViews(selection, SearchClass.EXPENSIVE);
+  }
+
+  /** Runs the {@link GroupSearch} of this collapsed search on the same snapshots. */
+  CompletableFuture<QueryResult> searchGroups(QueryMessages.GroupSelection groups) {
+    return compileGroupSearch(groups)
+        .thenCompose(search -> search.aggregateViews(TermsSelection.ALL, request.searchClass()));
+  }
+
+  /** Like {@link #fetchDocuments}, for hits of {@link #searchGroups}. */
+  CompletableFuture<List<FetchedDocument>> fetchGroupHits(QueryMessages.GroupHits groupHits) {
+    return compileGroupSearch(groupHits.groups())
+        .thenCompose(search -> search.fetchDocuments(groupHits.hits()));
+  }
+
+  private CompletableFuture<NodeSearch> compileGroupSearch(QueryMessages.GroupSelection groups) {
+    read.releaseMemoryBeyond(estimateRetainedBytes());
+    ShardView view = read.getViews().getFirst();
+    Supplier<NodeSearch> step =
+        () ->
+            new NodeSearch(
+                searcher,
+                read,
+                request.toGroupRequest(getCompiledSearch(), view.snapshot().schema(), groups));
+    return read.submitTask(view, request.searchClass(), () -> ResumableTask.fromStep(step));
+  }
+
+  private CompletableFuture<QueryResult> aggregateViews(
+      TermsSelection selection, SearchClass searchClass) {
     return read.submitTaskForEachView(
-            SearchClass.EXPENSIVE,
+            searchClass,
             viewIndex -> {
               ShardView view = read.getViews().get(viewIndex);
               return startSearch(
@@ -306,11 +335,12 @@ final class NodeSearch {
       read.releaseMemoryBeyond(estimateRetainedBytes() + QueryReply.sumMemoryBytes(documents));
     }
     // The buckets that another node leaves out can require a further pass on this one.
-    if (!isAnswer
-        && (!search.aggregations().isEmpty()
-            || merged.cutoff() != null
-            || !isCountFinal
-            || documents.size() < merged.result().hits().size())) {
+    if (search.hasCollapsedInnerHits()
+        || (!isAnswer
+            && (!search.aggregations().isEmpty()
+                || merged.cutoff() != null
+                || !isCountFinal
+                || documents.size() < merged.result().hits().size()))) {
       read.pinSnapshots(Duration.ofMillis(request.leaseMillis()), this);
       // The merge of several shards is a new result, beside those that this search retains.
       read.releaseLocalReply(

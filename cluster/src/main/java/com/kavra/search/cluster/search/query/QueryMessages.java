@@ -5,9 +5,11 @@ import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.engine.search.aggregation.FallbackFields;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
@@ -50,6 +52,43 @@ public final class QueryMessages {
                   (writer, hits) -> writer.writeList(hits, RankedHit.CODEC::write),
                   reader -> reader.readList(RankedHit.CODEC::read))),
           QueryReply.DOCUMENTS_CODEC);
+
+  /** The response is that of the {@link GroupSearch}. Needs feature version 6. */
+  public static final MessageType<FollowUp<GroupSelection>, QueryResult> SEARCH_GROUPS =
+      new MessageType<>(
+          "search.groups", FollowUp.createCodec(GroupSelection.CODEC), QueryResult.CODEC);
+
+  /** Like {@link #FETCH}, for hits of {@link #SEARCH_GROUPS}. Needs feature version 6. */
+  public static final MessageType<FollowUp<GroupHits>, List<FetchedDocument>> FETCH_GROUP_HITS =
+      new MessageType<>(
+          "search.fetch_group_hits",
+          FollowUp.createCodec(GroupHits.CODEC),
+          QueryReply.DOCUMENTS_CODEC);
+
+  /** The collapsed groups of a page, and the fallback fields of their {@link GroupSearch}. */
+  public record GroupSelection(List<SortValue> keys, FallbackFields fallbackFields) {
+    static final Codec<GroupSelection> CODEC =
+        Codec.of(
+            (writer, groups) ->
+                FallbackFields.CODEC.write(
+                    writer.writeList(groups.keys, SortValue.CODEC::write), groups.fallbackFields),
+            reader ->
+                new GroupSelection(
+                    reader.readList(SortValue.CODEC::read), FallbackFields.CODEC.read(reader)));
+  }
+
+  /** The inner hits to fetch, which the search for {@code groups} has found. */
+  public record GroupHits(GroupSelection groups, List<RankedHit> hits) {
+    static final Codec<GroupHits> CODEC =
+        Codec.of(
+            (writer, request) -> {
+              GroupSelection.CODEC.write(writer, request.groups);
+              writer.writeList(request.hits, RankedHit.CODEC::write);
+            },
+            reader ->
+                new GroupHits(
+                    GroupSelection.CODEC.read(reader), reader.readList(RankedHit.CODEC::read)));
+  }
 
   /** Addresses {@code body} to the snapshots that one execution of a query has pinned. */
   public record FollowUp<B>(long queryRequestId, long executionId, B body) {

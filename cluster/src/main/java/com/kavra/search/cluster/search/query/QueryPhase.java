@@ -199,7 +199,9 @@ final class QueryPhase {
   private ReadOperation<QueryRequest, QueryReply> createOperation(
       SearchedIndex index, ReadPlan plan, Supplier<QueryLimits> limits, Duration minLease) {
     Duration lease =
-        context.searchClass() == SearchClass.SIMPLE && request.aggregations().isEmpty()
+        context.searchClass() == SearchClass.SIMPLE
+                && request.aggregations().isEmpty()
+                && !request.hasCollapsedInnerHits()
             ? minLease
             : ReadMessages.MAX_TIMEOUT;
     if (!lease.equals(SHORT_LEASE)) {

@@ -4,10 +4,16 @@ import com.google.common.base.Suppliers;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +69,34 @@ public record QueryRequest(
                   null,
                   Suppliers.ofInstance(
                       Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
+
+  /**
+   * Returns the request of the {@link GroupSearch} for {@code groups}, with the statistics of this
+   * request, whose compiled form is {@code collapsed}. It is never sent.
+   */
+  QueryRequest toGroupRequest(
+      CompiledSearch collapsed, IndexSchema schema, QueryMessages.GroupSelection groups) {
+    ParsedSearch search =
+        GroupSearch.createSearch(json, groups.keys(), /* supportsVersion5= */ true);
+    CurrentTask.reserveMemory(Json.estimateParsedBytes(search.json()));
+    CompiledSearch groupSearch =
+        CompiledSearch.compile(
+            search.request(), collapsed.getIndexId(), schema, groups.fallbackFields(), nowMillis);
+    List<StatisticsKey> keys = collapsed.getStatisticsKeys();
+    return new QueryRequest(
+        search.json(),
+        nowMillis,
+        groups.fallbackFields(),
+        groupSearch.getStatisticsKeys().stream()
+            .mapToLong(key -> statistics[keys.indexOf(key)])
+            .toArray(),
+        searchClass,
+        costClass,
+        QueryLimits.NONE,
+        leaseMillis,
+        groupSearch,
+        Optional::empty);
+  }
 
   /**
    * Returns this request for a replay in two phases, with the priority of an expensive search. It

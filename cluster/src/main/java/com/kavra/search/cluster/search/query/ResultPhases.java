@@ -245,8 +245,7 @@ final class ResultPhases {
                 (hit, document) -> fetched.put(hit, createHit(result, hit, document))));
   }
 
-  private static SearchResponse.Hit createHit(
-      NodeResult result, RankedHit hit, FetchedDocument document) {
+  static SearchResponse.Hit createHit(NodeResult result, RankedHit hit, FetchedDocument document) {
     IndexMetadata index = result.getIndex().plan().index();
     return new SearchResponse.Hit(index.name(), index.getPrimaryTerm(), hit, document);
   }

@@ -5,7 +5,9 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
+import com.kavra.search.cluster.search.query.GroupSearch;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.server.http.RestRequest;
 import com.kavra.search.server.http.RestResponse;
@@ -147,6 +149,25 @@ public final class SearchEndpoints {
     return SearchSequence.runWithRestarts(
         SearchSequence.createSearcher(coordinator, request),
         target,
-        searches -> GroupExpansion.searchAndExpand(search, searches));
+        searches -> {
+          CompletableFuture<SearchResponse> response = searches.runSearch(() -> search);
+          return search.request().hasCollapsedInnerHits()
+              ? response.thenCompose(page -> expandGroupsBelowVersion6(search, page, searches))
+              : response;
+        });
+  }
+
+  /** From feature version 6, {@code page} already has the inner hits of its own snapshots. */
+  private static CompletableFuture<SearchResponse> expandGroupsBelowVersion6(
+      ParsedSearch search, SearchResponse page, SearchSequence searches) {
+    if (page.hits().isEmpty() || GroupSearch.supportsVersion(page, FeatureVersion.V6)) {
+      return CompletableFuture.completedFuture(page);
+    }
+    return searches
+        .runSearch(() -> GroupSearch.createSearch(search.json(), page))
+        .thenApply(
+            groups ->
+                GroupSearch.addInnerHits(
+                    search.request(), page, groups.aggregations(), groups.aggregatedHits()));
   }
 }

@@ -1,62 +1,58 @@
-package com.kavra.search.server.rest.search;
+package com.kavra.search.cluster.search.query;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.result.AggregationResult;
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.Collapse;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.model.search.SearchRequestParser;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Adds {@code inner_hits} to a collapsed page with a second search, which has a bucket for each
- * group.
+ * The search that finds the {@code inner_hits} of a collapsed page. It has a bucket for each group.
+ * {@link GroupPhase} runs it on the snapshots of the page. Below feature version 6, the REST layer
+ * runs it as a search of its own.
  */
-record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse page) {
+public final class GroupSearch {
   private static final int MAX_BUCKET_COUNT = 65_535;
 
-  /** Runs {@code search}, and then the search for its inner hits if it has any. */
-  static CompletableFuture<SearchResponse> searchAndExpand(
-      ParsedSearch search, SearchSequence searches) {
-    CompletableFuture<SearchResponse> response = searches.runSearch(() -> search);
-    Collapse collapse = search.request().collapse();
-    if (collapse == null || collapse.innerHits().isEmpty()) {
-      return response;
-    }
-    return response.thenCompose(
-        page -> {
-          GroupExpansion expansion = new GroupExpansion(search, collapse, page);
-          return page.hits().isEmpty()
-              ? completedFuture(page)
-              : searches.runSearch(expansion::createSearch).thenApply(expansion::addInnerHits);
-        });
+  private GroupSearch() {}
+
+  /** Returns the search for the groups of {@code page}, the response to the search {@code json}. */
+  public static ParsedSearch createSearch(byte[] json, SearchResponse page) {
+    return createSearch(json, listKeys(page), supportsVersion(page, FeatureVersion.V5));
   }
 
-  private ParsedSearch createSearch() {
-    JsonNode original = RequestTrees.parseObject(search.json());
+  /**
+   * Returns the search for the groups with {@code keys} of the collapsed search {@code json}. It
+   * needs no statistics beyond the {@link CompiledSearch#getStatisticsKeys} of that search.
+   */
+  static ParsedSearch createSearch(byte[] json, List<SortValue> keys, boolean supportsVersion5) {
+    Collapse collapse = requireNonNull(SearchRequestParser.parse(json).collapse());
+    JsonNode original = JsonCursor.parseDerived(json, RequestTrees::readObject);
     ObjectNode topHits = Json.MAPPER.createObjectNode();
     collapse
         .innerHits()
         .values()
         .forEach(options -> topHits.putObject("hits" + topHits.size()).set("top_hits", options));
-    ArrayNode keys = Json.MAPPER.createArrayNode();
-    page.hits().stream()
-        .map(hit -> SearchResponseWriter.toJson(getKey(hit)))
-        .filter(key -> !key.isNull())
-        .forEach(keys::add);
+    ArrayNode values = listValues(keys);
     ObjectNode lacksKey = Json.MAPPER.createObjectNode();
     lacksKey.withObject("/bool/must_not/exists").put("field", collapse.field());
 
@@ -68,8 +64,9 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
             body.withArray("/query/bool/must")::add,
             () -> body.withObject("/query/bool/must/0/match_all"));
     ArrayNode groupFilters = body.withArray("/query/bool/filter/0/bool/should");
-    ObjectNode keyFilter = groupFilters.addObject().putObject("terms").set(collapse.field(), keys);
-    if (keys.size() < page.hits().size()) {
+    ObjectNode keyFilter =
+        groupFilters.addObject().putObject("terms").set(collapse.field(), values);
+    if (values.size() < keys.size()) {
       groupFilters.add(lacksKey);
     }
     // Negated twice, so that its terms are not highlighted.
@@ -83,9 +80,8 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
             .putObject("terms")
             .put("field", collapse.field())
             .put("size", MAX_BUCKET_COUNT)
-            .set("include", keys);
-    if (page.indices().stream()
-        .allMatch(index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V5))) {
+            .set("include", values);
+    if (supportsVersion5) {
       keyFilter.put("_normalized", true);
       buckets.put("_lowest", true);
     }
@@ -93,24 +89,32 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
     return ParsedSearch.parseDerived(body);
   }
 
-  private SearchResponse addInnerHits(SearchResponse groups) {
+  /**
+   * Returns {@code page}, the response to {@code request}, with the inner hits in the {@code
+   * aggregations} and {@code aggregatedHits} of its group search.
+   */
+  public static SearchResponse addInnerHits(
+      SearchRequest request,
+      SearchResponse page,
+      List<AggregationResult> aggregations,
+      Map<RankedHit, SearchResponse.Hit> aggregatedHits) {
     Map<SortValue, List<AggregationResult>> resultsByKey = new TreeMap<>();
-    ((AggregationResult.TermsResult) groups.aggregations().getFirst())
+    ((AggregationResult.TermsResult) aggregations.getFirst())
         .buckets()
         .forEach(bucket -> resultsByKey.put(bucket.key(), bucket.subAggregations()));
-    List<AggregationResult> withoutKey =
-        groups.aggregations().getLast().listBucketContents().getFirst();
+    List<AggregationResult> withoutKey = aggregations.getLast().listBucketContents().getFirst();
     resultsByKey.put(new SortValue.Missing(), withoutKey);
     List<SearchResponse.Hit> hits = new ArrayList<>();
     for (SearchResponse.Hit hit : page.hits()) {
-      // A group has no bucket if writes between the two searches have emptied it.
+      // Below feature version 6, writes between the two searches can remove a group's bucket.
       List<AggregationResult> results = resultsByKey.get(getKey(hit));
       Map<String, SearchResponse.InnerHits> innerHits = new LinkedHashMap<>();
-      for (String name : collapse.innerHits().keySet()) {
+      for (String name : requireNonNull(request.collapse()).innerHits().keySet()) {
         SearchResponse.InnerHits inner =
-            groups.getTopHits(
+            SearchResponse.InnerHits.fromTopHits(
                 (AggregationResult.TopHitsResult)
-                    requireNonNullElse(results, withoutKey).get(innerHits.size()));
+                    requireNonNullElse(results, withoutKey).get(innerHits.size()),
+                aggregatedHits);
         innerHits.put(
             name,
             results != null
@@ -124,7 +128,31 @@ record GroupExpansion(ParsedSearch search, Collapse collapse, SearchResponse pag
     return page.withHits(page.totalHits(), hits);
   }
 
+  /** Returns whether every index of {@code page} has at least {@code version}. */
+  public static boolean supportsVersion(SearchResponse page, FeatureVersion version) {
+    return page.indices().stream()
+        .allMatch(index -> index.schema().featureVersion().isAtLeast(version));
+  }
+
+  static List<SortValue> listKeys(SearchResponse page) {
+    return page.hits().stream().map(GroupSearch::getKey).toList();
+  }
+
   private static SortValue getKey(SearchResponse.Hit hit) {
     return hit.rank().sortValues().getLast();
+  }
+
+  /** Omits the key of the group without a value. */
+  private static ArrayNode listValues(List<SortValue> keys) {
+    ArrayNode values = Json.MAPPER.createArrayNode();
+    for (SortValue key : keys) {
+      switch (key) {
+        case SortValue.OfString(String value) -> values.add(value);
+        case SortValue.OfLong(long value) -> values.add(value);
+        case SortValue.Missing _ -> {}
+        default -> values.add(key.toDouble());
+      }
+    }
+    return values;
   }
 }
