@@ -9,13 +9,8 @@
 | A second table below a blank line | Its header became a row, and its values went to the first table's fields. | Only a permutation of the header was recognized. | A line without numbers below a blank line is an error if it starts with the first column's name, and most of its cells are column names. |
 | No header | The first row named the fields. | See below. | A header with a number is an error that names `--header-line`. A year only gets a note. |
 
-**Open.** These damaged files have the structure of valid ones, so any rule that refuses the first column refuses the second.
-
-| Damaged | Valid |
-|---|---|
-| No header: `A1,Sofa,2019` above `A2,Desk,650` | `id,city,2019` above `A2,Oslo,650` |
-| Stray quotes: `a,"Big, red sofa` above `b,27"` | An address: `a,"Flat 3, Rose House` above `Hauptweg,27"` |
-| A second header, `sku,colour`, with other names or no blank line | A row of text, `b,red` |
+**Open.** A second header, `sku,colour`, with other names or no blank line has the structure of a row of text, `b,red`.
+Files without a header and stray quotes in text got [later rules](bug-import-guesses-header-and-rounds-barcodes.md).
 
 **Cost.** A valid file that meets one of the new conditions by coincidence needs `--quotes`, or the removal of a blank line.
 

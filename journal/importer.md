@@ -14,9 +14,9 @@ Read only the extension and the header to find the dialect. Where two readings r
 |---|---|---|
 | A line with one value above a wider line | A title, or the header of a one-column file | A title only if it is padded or set apart, or the next line has `--id-field`; else stop |
 | Quotes in TSV | Always literal, which breaks spreadsheet exports; always quoting, which breaks database dumps | Literal if quoting is invalid; stop if a quoted cell holds a tab |
-| A stray quote in a comma-separated file | Compare the row shapes of both readings | Not built. A two-column file with `"line one⏎more, text"` has the same shape, and RFC 4180 settles it. |
+| A stray quote in a comma-separated file | Compare the row shapes of both readings | Stop if the joined lines could be rows ([the rules](bug-import-guesses-header-and-rounds-barcodes.md)). |
 | `38,40` | A number, a list, or stop | A number after semicolons, which is how locales with decimal commas save files; else stop |
-| A `Total` row | Reject, warn or import | Import. `Total` is also a brand of engine oil, and any rule is a guess. The cost: a real row of totals becomes a document. |
+| A `Total` row | Reject, warn or import | Skip it with a note if its label is its only text and a cell is its column's exact sum. Otherwise import it: `Total` is also a brand of engine oil. |
 | A text column whose first cell is a date | Reorder the rows, or map the field | Map it as text before sending. Four senders run at once, so the order of rows decides nothing. |
 
 ## The field limit

@@ -1,6 +1,6 @@
 # How the importer reads files
 
-As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.6.0. [The manual](../../docs/README.md) has the summary.
 
 ## JSON
 
@@ -20,13 +20,15 @@ text. A syntax error stops the import at its line; the rows before it are stored
 
 Where a file has two readings, the import stops before it stores a row, and names the line and the option to pass.
 
-A file without a header, with two tables or with two stray quotes can also be [one valid table](../bug-import-silent-misreads.md).
-That table is then stored, so compare the printed row count with the expected one.
+Two tables with other column names and no blank line between them are [one valid table](../bug-import-silent-misreads.md), and are stored as one.
 
-- The header is the first line with two values or more. The delimiter is a tab in a `.tsv` file, and otherwise
+- The header is the first line with two values or more that is no comment. The delimiter is a tab in a `.tsv` file, and otherwise
   the comma, semicolon, tab or vertical bar that divides the header.
 - A title above the header is skipped with a note if it is padded with delimiters, if it is one line and a blank line follows it, or if
-  the header has the `--id-field`. Blank rows and repeats of the header are skipped. A row of totals is imported like any other.
+  the header has the `--id-field` or mostly known names. Blank rows and repeats of the header are skipped. So is a row whose only text is a label such as `Total`, beside the sum of a column.
+- A line whose values all start with `# ` and a letter is a comment. Another line that starts with `#` above the header is one if the header has evidence.
+- The [evidence for a header](../bug-import-guesses-header-and-rounds-barcodes.md) is the `--id-field`, a mapped field, a common column name, or a name of another kind than its column's values.
+  Without any, or above a second row of names or units, it needs `--header-line`.
 - A header with a number may be a row, so it needs `--header-line` or `--id-field`. Years from 1900 to 2099 only get a note. A header with a NUL
   character needs `--encoding`.
 - A file holds one table. The import stops at the header in another order, and at a line without numbers that follows a blank line,
@@ -44,4 +46,6 @@ That table is then stored, so compare the printed row count with the expected on
   `1.250` is one and a quarter or 1250, the import asks for `--decimal-separator`. It does the same for
   `38,40`, which may be a list, unless the delimiter is a semicolon or the column is mapped as a number,
   and for `104,110,116` in an unmapped column without fractions.
+- An integer in scientific notation that lacks digits needs `--scientific-notation`, from 12 digits, or from 8 with three significant ones. A column of fractions is exempt.
+- A number keeps its text, such as `1E+5`, where a string field or a copy indexes it. A negative zero always does.
 - Dates are not interpreted. Map the field with the file's `format`, such as `dd/MM/yyyy`, first.

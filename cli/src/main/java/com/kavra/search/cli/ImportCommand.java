@@ -79,6 +79,11 @@ final class ImportCommand implements Callable<Integer> {
   @Option(names = "--short-rows", description = "CSV rows may omit their trailing empty cells.")
   private boolean allowsShortRows;
 
+  @Option(
+      names = "--scientific-notation",
+      description = "CSV cells such as 4.00638E+12 are exact, and not rounded codes.")
+  private boolean allowsScientificNotation;
+
   @Parameters(paramLabel = "FILE", arity = "1..*")
   private List<Path> files = new ArrayList<>();
 
@@ -95,7 +100,13 @@ final class ImportCommand implements Callable<Integer> {
       totalBytes += Files.size(file);
     }
     var csv =
-        new ImportOptions.Csv(delimiter, hasQuoting, headerLine, decimalSeparator, allowsShortRows);
+        new ImportOptions.Csv(
+            delimiter,
+            hasQuoting,
+            headerLine,
+            decimalSeparator,
+            allowsShortRows,
+            allowsScientificNotation);
     var options = new ImportOptions(index, idField, versionField, format, encoding, csv);
     var importer = new Importer(connection.createClient(), options, this::printNote);
     try (ProgressBar progressBar =

@@ -35,7 +35,6 @@ final class ImportDamagedFileTest extends ImportTestCase {
         "id,v,w,,,\n1,Table,\"Oak\nSeats six\",,,\n",
         "id,v,w\n1,\"Flat 3, Rose House, Leeds\n12, High Street\",5\n",
         "id,v,w\n1,\"Oak, brass, steel\nRed, blue\",5\n",
-        "id,v\n1,\"1,2\n3,4\"\n",
         "id,v,w,x\n1,\"Oak\nSeats six\",5,1\n",
         "\"id\",\"v\"\n\"1\",\"Oak.\n\nRed, blue.\"\n"
       })
@@ -76,8 +75,8 @@ final class ImportDamagedFileTest extends ImportTestCase {
 
   static Stream<Arguments> listRefusedFiles() {
     return Stream.of(
-        Arguments.of("a.tsv", "\"n\"\t\"v\"\n\"a\"\t\"12\\\" vinyl\"\n", "--no-quotes"),
-        Arguments.of("a.tsv", "n\tv\n\"a\"\t\"hat\"\n\"b\"\t\"Desk la", "--no-quotes"),
+        Arguments.of("a.tsv", "\"id\"\t\"v\"\n\"a\"\t\"12\\\" vinyl\"\n", "--no-quotes"),
+        Arguments.of("a.tsv", "id\tv\n\"a\"\t\"hat\"\n\"b\"\t\"Desk la", "--no-quotes"),
         Arguments.of(
             "a.csv",
             "n,v,w\n1,\"Luna lamp,5\n2,Desk,6\n3,27\",7\n",
@@ -85,6 +84,7 @@ final class ImportDamagedFileTest extends ImportTestCase {
         Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5\n2,27\",\n", "--quotes"),
         Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5,\n2,27\",7,\n", "--quotes"),
         Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5\n\n2,Desk, oak,6\n3,27\",7\n", "--quotes"),
+        Arguments.of("a.csv", "id,v\n1,\"1,2\n3,4\"\n", "--quotes"),
         Arguments.of("a.csv", "n,v,w\n1,Lamp,\"\n2,Desk,\"\n", "--quotes"),
         Arguments.of("a.csv", "n,sizes\n1,\"104,110,116\"\n2,134\n", "line 2: [104,110,116]"),
         Arguments.of("a.csv", "n,weight\n1,1.250\n2,\"2,5\"\n3,12.5\n", "line 4: [12.5]"),

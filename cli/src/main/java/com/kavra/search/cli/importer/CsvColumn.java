@@ -1,5 +1,6 @@
 package com.kavra.search.cli.importer;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.model.mapping.DateFormat;
@@ -13,12 +14,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.BigIntegerNode;
 import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.StringNode;
 
@@ -32,9 +33,14 @@ final class CsvColumn {
     STRING,
     /** Only a column of booleans selects another mapping than a string does. */
     STRING_UNLESS_BOOLEAN,
-    NUMBER,
+    INTEGER,
+    FRACTION,
     BOOLEAN,
-    NONE
+    NONE;
+
+    boolean isNumber() {
+      return this == INTEGER || this == FRACTION;
+    }
   }
 
   /** Cells of one kind have the same effect on the type of their field. */
@@ -46,6 +52,7 @@ final class CsvColumn {
       boolean isBoolean,
       Map<DecimalSeparator, Boolean> isFractionBySeparator,
       boolean isUnsafeInteger,
+      boolean hasExponent,
       boolean fitsFloat) {}
 
   /** Matches what a reader would take for a number or a date, such as $5, 12% or 31/01/2026. */
@@ -53,6 +60,10 @@ final class CsvColumn {
       Pattern.compile("\\p{Sc}?[-+ ]?\\p{Nd}[\\p{Nd}\\p{P} ]*\\p{Sc}?");
 
   private static final Pattern GROUPED_INTEGER = Pattern.compile("\\d{1,3}(\\D\\d{3})+");
+  private static final Pattern JSON_NUMBER =
+      Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]\\d+)?");
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("[1-9](?:[.,](?<fraction>\\d+))?[eE]\\+(?<exponent>\\d{1,3})");
   private static final DateFormat ISO_DATE = DateFormat.forPattern(DateFormat.DEFAULT_PATTERN);
 
   private final String name;
@@ -60,9 +71,13 @@ final class CsvColumn {
   private final MappingOptions mappingOptions;
   private final Set<DecimalSeparator> possibleSeparators;
   private final Map<DecimalSeparator, Boolean> hasFraction = new EnumMap<>(DecimalSeparator.class);
+  private final Map<DecimalSeparator, BigDecimal> sums = new EnumMap<>(DecimalSeparator.class);
   private final Map<CellKind, String> sampleCells = new LinkedHashMap<>();
   private final boolean isSeparatorDeclared;
+  private final boolean indexesNumberText;
+  private final boolean allowsScientificNotation;
   private boolean isBoolean = true;
+  private boolean hasNonIntegers;
   private long cellCount;
   private long numberLikeCount;
   private @Nullable String firstText;
@@ -72,12 +87,17 @@ final class CsvColumn {
   private @Nullable String firstContradiction;
   private @Nullable String firstGroupedInteger;
   private @Nullable String firstUnsafeInteger;
+  private @Nullable String firstRoundedCode;
 
   CsvColumn(
       String name,
       Declaration declaration,
-      @Nullable DecimalSeparator separator,
+      boolean indexesNumberText,
+      ImportOptions.Csv csv,
       MappingOptions mappingOptions) {
+    DecimalSeparator separator = csv.decimalSeparator();
+    this.indexesNumberText = indexesNumberText;
+    this.allowsScientificNotation = csv.allowsScientificNotation();
     this.name = name;
     this.mappingOptions = mappingOptions;
     this.declaration = declaration;
@@ -93,6 +113,9 @@ final class CsvColumn {
   /** Narrows the column's type with a cell that is not empty. */
   void observeCell(String cell, String inputName, long lineNumber) {
     isBoolean &= isBooleanCell(cell);
+    if (firstRoundedCode == null && mayBeRoundedCode(cell)) {
+      firstRoundedCode = describeCell(cell, inputName, lineNumber);
+    }
     if (declaration == Declaration.STRING || declaration == Declaration.STRING_UNLESS_BOOLEAN) {
       recordSample(cell, Map.of());
       return;
@@ -103,12 +126,13 @@ final class CsvColumn {
       BigDecimal number = separator.parseNumber(cell);
       if (number != null) {
         readings.put(separator, number);
+        sums.merge(separator, number, BigDecimal::add);
         hasFraction.merge(separator, number.scale() > 0, Boolean::logicalOr);
       }
     }
     recordSample(cell, readings);
     if (readings.isEmpty()) {
-      if (declaration == Declaration.NUMBER
+      if (declaration.isNumber()
           && !isSeparatorDeclared
           && firstContradiction == null
           && Stream.of(DecimalSeparator.values())
@@ -122,6 +146,8 @@ final class CsvColumn {
       return;
     }
     numberLikeCount++;
+    hasNonIntegers |=
+        readings.values().stream().allMatch(number -> number.stripTrailingZeros().scale() > 0);
     if (possibleSeparators.retainAll(readings.keySet())
         && readings.containsKey(DecimalSeparator.COMMA)) {
       firstDecimalComma = describeCell(cell, inputName, lineNumber);
@@ -144,8 +170,26 @@ final class CsvColumn {
     }
   }
 
+  /** Returns whether {@code cell} is the sum of two or more observed cells, and not zero. */
+  boolean isSumOfCells(String cell) {
+    return cellCount > 1
+        && possibleSeparators.stream()
+            .anyMatch(
+                separator -> {
+                  BigDecimal number = separator.parseNumber(cell);
+                  return number != null
+                      && number.signum() != 0
+                      && number.compareTo(sums.getOrDefault(separator, BigDecimal.ZERO)) == 0;
+                });
+  }
+
   /** Throws if the numbers have two readings. */
   void checkType(CsvDialect dialect) {
+    if (firstRoundedCode != null && !allowsScientificNotation && !holdsQuantities()) {
+      throw new CommandException(
+          firstRoundedCode
+              + " is a number, or a code whose last digits a spreadsheet dropped; export the column again formatted as text, or pass --scientific-notation if the value is exact");
+    }
     if (firstContradiction != null) {
       throw new CommandException(
           firstContradiction
@@ -212,15 +256,43 @@ final class CsvColumn {
     if (number == null) {
       return StringNode.valueOf(cell);
     }
+    // BigDecimal has no negative zero, and the plain form of 1E+5 is another term.
+    if ((number.signum() == 0 || indexesNumberText)
+        && JSON_NUMBER.matcher(cell).matches()
+        && (separator == DecimalSeparator.POINT || !cell.contains("."))) {
+      return Scalar.createNumberNode(cell);
+    }
     // Beside fractions, 1E+25 is a rounded quantity and not a code with 26 digits.
     int minScale =
         hasFractions() && number.scale() < 0 && LongWidening.isUnsafeInteger(number.toPlainString())
             ? 1
             : 0;
     BigDecimal scaled = number.setScale(Math.max(minScale, number.scale()));
-    return scaled.scale() == 0
-        ? BigIntegerNode.valueOf(scaled.toBigInteger())
-        : Scalar.createFractionNode(scaled.toPlainString());
+    return Scalar.createNumberNode(scaled.toPlainString());
+  }
+
+  /**
+   * Spreadsheets write an integer of 12 digits or more as {@code 4.00638E+12}, and other programs
+   * do so from 8 digits. A shorter one, such as {@code 1e+08}, is a round number.
+   */
+  private static boolean mayBeRoundedCode(String cell) {
+    Matcher matcher = SCIENTIFIC_NOTATION.matcher(cell);
+    if (!matcher.matches()) {
+      return false;
+    }
+    int fractionLength = Strings.nullToEmpty(matcher.group("fraction")).length();
+    int exponent = Integer.parseInt(matcher.group("exponent"));
+    return exponent > fractionLength && exponent >= (fractionLength > 1 ? 7 : 11);
+  }
+
+  /** Returns whether the mapping or a cell with decimal places shows that no cell is a code. */
+  private boolean holdsQuantities() {
+    return declaration == Declaration.FRACTION
+        || (declaration == Declaration.NONE && isNumeric() && hasNonIntegers);
+  }
+
+  private static boolean hasExponent(String number) {
+    return number.contains("e") || number.contains("E");
   }
 
   /** Returns whether the column is numeric and some cell has decimal places. */
@@ -244,16 +316,17 @@ final class CsvColumn {
             isBooleanCell(cell),
             Map.copyOf(Maps.transformValues(readings, number -> number.scale() > 0)),
             readings.values().stream().anyMatch(Scalar::isUnsafeInteger),
+            !readings.isEmpty() && hasExponent(cell),
             readings.values().stream().allMatch(ObservedField::fitsFloat)),
         cell);
   }
 
-  private static boolean isBooleanCell(String cell) {
+  static boolean isBooleanCell(String cell) {
     return cell.equalsIgnoreCase("true") || cell.equalsIgnoreCase("false");
   }
 
   private boolean isNumeric() {
-    return declaration == Declaration.NUMBER
+    return declaration.isNumber()
         || (declaration == Declaration.NONE
             && firstText == null
             && (firstUnsafeInteger == null || !hasDecimalPlaces()));

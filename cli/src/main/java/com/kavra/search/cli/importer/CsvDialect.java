@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -19,26 +20,48 @@ import org.apache.commons.csv.CSVRecord;
  */
 record CsvDialect(char delimiter, boolean hasQuoting) {
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
+  private static final Pattern COMMENT = Pattern.compile("#+ +\\p{L}");
+
+  /**
+   * One of the lines that quotes join into a record.
+   *
+   * @param cellCount the number of cells that the line would have alone
+   * @param unspacedCellCount the same without the delimiters that a space follows, as in prose
+   */
+  record JoinedLine(int cellCount, int unspacedCellCount) {}
 
   /**
    * A record that is not blank, with its cells trimmed and trailing empty cells removed.
    *
    * @param cellCount the number of cells, trailing empty ones included
-   * @param joinedCellCounts if quotes join several lines, the cells that each line that is not
-   *     blank would have alone; otherwise empty
+   * @param joinedLines if quotes join several lines, those that are not blank; otherwise empty
    */
   record Line(
       long number,
       List<String> cells,
       int cellCount,
       boolean followsBlankLine,
-      List<Integer> joinedCellCounts) {
+      List<JoinedLine> joinedLines) {
     boolean hasDelimiter() {
       return cellCount > 1;
     }
 
     boolean hasFormattedValue() {
       return cells.stream().anyMatch(CsvColumn.FORMATTED_VALUE.asMatchPredicate());
+    }
+
+    boolean startsWithCommentMarker() {
+      return cells.getFirst().startsWith("#");
+    }
+
+    /** Returns whether every value is a comment. {@code #1} and {@code #ff0000} are data. */
+    boolean isComment() {
+      return startsWithCommentMarker()
+          && cells.stream().allMatch(cell -> cell.isEmpty() || COMMENT.matcher(cell).lookingAt());
+    }
+
+    String formatCells() {
+      return "[" + String.join("] [", cells) + "]";
     }
 
     long countValues() {
@@ -70,7 +93,7 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
                     cells,
                     csvRecord.size(),
                     followsBlankLine,
-                    countJoinedCells(csvRecord)))) {
+                    splitJoinedLines(csvRecord)))) {
           return;
         }
         followsBlankLine = cells.isEmpty();
@@ -81,7 +104,7 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
     }
   }
 
-  private List<Integer> countJoinedCells(CSVRecord csvRecord) {
+  private List<JoinedLine> splitJoinedLines(CSVRecord csvRecord) {
     if (csvRecord.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
       return List.of();
     }
@@ -90,7 +113,12 @@ record CsvDialect(char delimiter, boolean hasQuoting) {
         .collect(Collectors.joining(String.valueOf(delimiter)))
         .lines()
         .filter(text -> !text.isBlank())
-        .map(text -> CharMatcher.is(delimiter).countIn(text) + 1)
+        .map(
+            text -> {
+              int cellCount = CharMatcher.is(delimiter).countIn(text) + 1;
+              int spacedCount = text.length() - text.replace(delimiter + " ", " ").length();
+              return new JoinedLine(cellCount, cellCount - spacedCount);
+            })
         .toList();
   }
 

@@ -10,8 +10,10 @@ import com.kavra.search.model.mapping.ObjectMapping;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -26,7 +28,8 @@ import tools.jackson.databind.node.StringNode;
 /** Reads a CSV input twice: to find the type of each column, then to convert the rows. */
 final class CsvRowReader {
 
-  private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("(?i)(grand |sub)?(totals?|totale|sum|summe|gesamt(summe)?):?");
 
   private final CsvTable table;
   private final String inputName;
@@ -41,6 +44,7 @@ final class CsvRowReader {
   private final int versionColumnIndex;
 
   private final List<Supplier<CsvColumn>> columnFactories = new ArrayList<>();
+  private final Set<Long> totalsLineNumbers = new HashSet<>();
   private List<CsvColumn> columns;
   private int minCellCount = Integer.MAX_VALUE;
 
@@ -51,11 +55,6 @@ final class CsvRowReader {
     this.allowsShortRows = options.csv().allowsShortRows();
     this.hasExplicitHeader = options.csv().headerLine() != null || options.idField() != null;
     List<String> names = table.header().cells();
-    if (options.idField() != null && !names.contains(options.idField())) {
-      throw new CommandException(
-          "%s: --id-field [%s] is not one of the columns %s; if that is not the header, pass --header-line"
-              .formatted(getLocation(table.header()), options.idField(), names));
-    }
     idColumnIndex = options.idField() == null ? -1 : names.indexOf(options.idField());
     versionColumnIndex =
         options.versionField() == null ? -1 : names.indexOf(options.versionField());
@@ -66,12 +65,14 @@ final class CsvRowReader {
       }
       Declaration declaration =
           name.equals(options.idField()) ? Declaration.STRING : findDeclaration(mapping, name);
+      boolean indexesNumberText = mapping.indexesNumberText(ObjectMapping.trimName(name));
       columnFactories.add(
           () ->
               new CsvColumn(
                   name,
                   declaration,
-                  options.csv().decimalSeparator(),
+                  indexesNumberText,
+                  options.csv(),
                   mapping.mapping().getOptions()));
     }
     columns = createColumns();
@@ -90,11 +91,13 @@ final class CsvRowReader {
       RowSink sink)
       throws IOException {
     CsvRowReader reader =
-        new CsvTableLocator(input, options)
+        new CsvTableLocator(
+                input,
+                options,
+                name -> mapping.mapping().findField(ObjectMapping.trimName(name)) != null)
             .scanTable(
                 table -> new CsvRowReader(table, options, mapping, sink),
                 CsvRowReader::observeLine);
-    reader.checkHeader();
     for (CsvColumn column : reader.columns) {
       column.checkType(reader.table.dialect());
       column
@@ -102,19 +105,6 @@ final class CsvRowReader {
           .forEach(value -> valueObserver.accept(ObjectMapping.trimName(column.getName()), value));
     }
     return reader::readRows;
-  }
-
-  /** Years are common column names. Any other number suggests a file without a header. */
-  private void checkHeader() {
-    for (String name : table.header().cells()) {
-      if (!hasExplicitHeader
-          && CsvColumn.FORMATTED_VALUE.matcher(name).matches()
-          && !YEAR.matcher(name).matches()) {
-        throw new CommandException(
-            "%s: [%s] is a value or a column name; add a header if that line is a row, or pass --header-line %d"
-                .formatted(getLocation(table.header()), name, table.header().number()));
-      }
-    }
   }
 
   private void readRows(LongConsumer progress) throws IOException {
@@ -132,7 +122,14 @@ final class CsvRowReader {
   }
 
   private void observeLine(Line line) {
-    if (lacksDelimiter(line) || lacksCells(line) || line.cells().size() > columns.size()) {
+    if (isComment(line)
+        || lacksDelimiter(line)
+        || lacksCells(line)
+        || line.cells().size() > columns.size()) {
+      return;
+    }
+    if (isTotalsRow(line)) {
+      totalsLineNumbers.add(line.number());
       return;
     }
     if (minCellCount > Math.max(table.header().cellCount(), line.cellCount())) {
@@ -151,6 +148,16 @@ final class CsvRowReader {
   }
 
   private void convertLine(Line line) {
+    if (totalsLineNumbers.contains(line.number())) {
+      sink.printNote(
+          "%s: the totals %s are skipped".formatted(getLocation(line), line.formatCells()));
+      return;
+    }
+    if (isComment(line)) {
+      sink.printNote(
+          "%s: the comment %s is skipped".formatted(getLocation(line), line.formatCells()));
+      return;
+    }
     if (lacksDelimiter(line)) {
       sink.rejectRow(
           getLocation(line),
@@ -173,7 +180,9 @@ final class CsvRowReader {
       }
       if (i >= columns.size() || columns.get(i).getName().isEmpty()) {
         sink.rejectRow(
-            getLocation(line), "[%s] is in column %d, which has no header".formatted(cell, i + 1));
+            getLocation(line),
+            "[%s] is in column %d, which has no header; name the column, or quote a cell that contains the delimiter"
+                .formatted(cell, i + 1));
         return;
       }
       document.set(columns.get(i).getName(), columns.get(i).convertCell(cell));
@@ -186,6 +195,24 @@ final class CsvRowReader {
       return;
     }
     sink.acceptRow(new Row(inputName, line.number(), document));
+  }
+
+  /** In a table of one column, a line that starts with {@code #} may be a value. */
+  private boolean isComment(Line line) {
+    return columns.size() > 1 && line.isComment() && line.joinedLines().isEmpty();
+  }
+
+  /** "Total" is also a brand, so the label must be the row's only text, beside a column's sum. */
+  private boolean isTotalsRow(Line line) {
+    List<String> cells = line.cells();
+    return cells.stream().anyMatch(TOTAL_LABEL.asMatchPredicate())
+        && cells.stream()
+                .filter(
+                    cell -> !cell.isEmpty() && !CsvColumn.FORMATTED_VALUE.matcher(cell).matches())
+                .count()
+            == 1
+        && IntStream.range(0, cells.size())
+            .anyMatch(i -> columns.get(i).isSumOfCells(cells.get(i)));
   }
 
   private boolean lacksId(Line line) {
@@ -241,7 +268,7 @@ final class CsvRowReader {
     }
     if (ObservedField.isNumber(forInteger.getFirst())
         && ObservedField.isNumber(forText.getFirst())) {
-      return Declaration.NUMBER;
+      return forText.getFirst().type().isIntegral() ? Declaration.INTEGER : Declaration.FRACTION;
     }
     // A template for one type of value leaves the choice to the cells.
     if (!forText.equals(forInteger)

@@ -3,6 +3,7 @@ package com.kavra.search.cli.importer;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.commons.csv.CSVException;
@@ -57,10 +58,22 @@ record CsvTable(Input input, CsvDialect dialect, Line header) {
     }
   }
 
-  CommandException createQuotingException(CSVException cause) {
+  /** Advises {@code --no-quotes} only if that would leave no enclosing quotes in the values. */
+  CommandException createQuotingException(CSVException cause) throws IOException {
+    AtomicBoolean hasQuotedCell = new AtomicBoolean();
+    new CsvDialect(dialect.delimiter(), false)
+        .readLines(
+            input,
+            _ -> {},
+            line -> {
+              hasQuotedCell.set(line.cells().stream().anyMatch(CsvDialect::isQuotedAndEscaped));
+              return !hasQuotedCell.get();
+            });
+    String advice =
+        hasQuotedCell.get()
+            ? "close each quoted cell, and write a double quote inside it as \"\"; --no-quotes would keep the quotes around other cells too"
+            : "if its double quotes are ordinary characters, pass --no-quotes";
     return new CommandException(
-        "%s: invalid CSV: %s; if its double quotes are ordinary characters, pass --no-quotes"
-            .formatted(input.name(), cause.getMessage()),
-        cause);
+        "%s: invalid CSV: %s; %s".formatted(input.name(), cause.getMessage(), advice), cause);
   }
 }

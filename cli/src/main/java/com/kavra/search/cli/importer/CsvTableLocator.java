@@ -1,29 +1,36 @@
 package com.kavra.search.cli.importer;
 
-import com.google.common.base.Splitter;
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 
 /** Finds the dialect and the header of a CSV input, and throws where there are two readings. */
 final class CsvTableLocator {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final Pattern JSON_START = Pattern.compile("\\s*\\[?\\s*\\{\\s*\"");
   private static final int SAMPLE_LINE_COUNT = 50;
 
   private final Input input;
   private final ImportOptions options;
   private final ImportOptions.Csv csv;
+  private final Predicate<String> isMappedField;
 
-  CsvTableLocator(Input input, ImportOptions options) {
+  CsvTableLocator(Input input, ImportOptions options, Predicate<String> isMappedField) {
+    this.isMappedField = isMappedField;
     this.input = input;
     this.options = options;
     this.csv = options.csv();
@@ -35,15 +42,14 @@ final class CsvTableLocator {
    */
   <T> T scanTable(Function<CsvTable, T> createObserver, BiConsumer<T, Line> observeLine)
       throws IOException {
+    checkIsNotJson();
     CsvTable table = findHeader();
     if (table.header().cells().stream().anyMatch(cell -> cell.contains("\0"))) {
       throw new CommandException(
           getLocation(table.header())
               + ": the header contains a NUL character; pass the file's --encoding, such as UTF-16LE or UTF-16BE");
     }
-    if (csv.headerLine() == null) {
-      checkHeader(table);
-    }
+    createValidator(readSample(table.dialect())).validateHeader(table.header());
     if (csv.hasQuoting() == null && table.dialect().delimiter() == '\t') {
       T observer = createObserver.apply(table);
       try {
@@ -53,13 +59,13 @@ final class CsvTableLocator {
         return scanWithoutQuoting(table, e, createObserver, observeLine);
       }
     }
-    boolean mayHaveStrayQuotes = csv.hasQuoting() == null && !quotesPlainCells(table);
+    var detector = new StrayQuoteDetector(table, csv.allowsShortRows(), quotesPlainCells(table));
     T observer = createObserver.apply(table);
     table.forEachLine(
         _ -> {},
         line -> {
-          if (mayHaveStrayQuotes) {
-            checkJoinedRows(table, line);
+          if (csv.hasQuoting() == null) {
+            detector.checkRecord(line);
           }
           observeLine.accept(observer, line);
         });
@@ -75,20 +81,22 @@ final class CsvTableLocator {
       throws IOException {
     CsvTable table = new CsvTable(input, new CsvDialect('\t', false), quoted.header());
     T observer = createObserver.apply(table);
+    AtomicBoolean hasQuotedCell = new AtomicBoolean();
     table
         .dialect()
         .readLines(
             input,
             _ -> {},
             line -> {
-              if (line.cells().stream().anyMatch(CsvDialect::isQuotedAndEscaped)) {
-                throw quoted.createQuotingException(quotingError);
-              }
+              hasQuotedCell.set(line.cells().stream().anyMatch(CsvDialect::isQuotedAndEscaped));
               if (table.isDataLine(line)) {
                 observeLine.accept(observer, line);
               }
-              return true;
+              return !hasQuotedCell.get();
             });
+    if (hasQuotedCell.get()) {
+      throw quoted.createQuotingException(quotingError);
+    }
     return observer;
   }
 
@@ -103,78 +111,107 @@ final class CsvTableLocator {
         && lines.get(1).cells().stream().anyMatch(CsvDialect::isQuoted);
   }
 
-  /** Two stray quotes are valid CSV, and make one cell of the complete rows between them. */
-  private void checkJoinedRows(CsvTable table, Line line) {
-    List<Integer> counts = line.joinedCellCounts();
-    if (!line.hasDelimiter() || counts.size() < 2) {
+  private void checkIsNotJson() throws IOException {
+    if (options.format() != null) {
       return;
     }
-    int minCount = csv.allowsShortRows() ? 2 : table.header().cells().size();
-    // The cell that a stray quote opens may contain delimiters, which only numbers tell from prose.
-    int maxCount =
-        hasNumbersAroundEachLine(table, line)
-            ? Integer.MAX_VALUE
-            : Math.max(table.header().cellCount(), line.cellCount());
-    Predicate<Integer> isComplete = count -> count >= minCount && count <= maxCount;
-    if (isComplete.test(counts.getFirst())
-        && (counts.getLast() == line.cellCount() || counts.getLast() == table.header().cellCount())
-        && 2 * counts.stream().filter(isComplete).count() >= counts.size()) {
-      throw new CommandException(
-          getLocation(line)
-              + ": a pair of double quotes joins lines that are complete rows; pass --quotes if that is one cell, or --no-quotes if they are ordinary characters");
+    try (Reader reader = input.openReader(_ -> {})) {
+      CharBuffer prefix = CharBuffer.allocate(64);
+      if (reader.read(prefix) > 0 && JSON_START.matcher(prefix.flip()).lookingAt()) {
+        throw new CommandException(
+            input.name() + " starts with a JSON object; pass --format json, or --format csv");
+      }
     }
   }
 
-  /** Returns whether the record, and each line that it joins, starts and ends with a number. */
-  private static boolean hasNumbersAroundEachLine(CsvTable table, Line line) {
-    String delimiter = String.valueOf(table.dialect().delimiter());
-    return hasNumbersAtBothEnds(line.cells())
-        && String.join(delimiter, line.cells())
-            .lines()
-            .filter(text -> !text.isBlank())
-            .allMatch(text -> hasNumbersAtBothEnds(Splitter.on(delimiter).splitToList(text)));
-  }
-
-  /** A space after the delimiter shows prose, such as {@code Leeds, 12345}. */
-  private static boolean hasNumbersAtBothEnds(List<String> cells) {
-    return CsvColumn.FORMATTED_VALUE.matcher(cells.getFirst()).matches()
-        && CsvColumn.FORMATTED_VALUE.matcher(cells.getLast()).matches()
-        && !cells.getLast().startsWith(" ");
-  }
-
-  /** The header is the first line with two values or more, and only its delimiter divides it. */
+  /** Only the delimiter of the table divides its header. */
   private CsvTable findHeader() throws IOException {
     List<CsvDialect> dialects = listDialects();
     List<CsvTable> tables = new ArrayList<>();
+    boolean hasUnmarkedHeader = false;
     for (CsvDialect dialect : dialects) {
-      readSample(dialect).stream()
-          .limit(csv.headerLine() == null ? SAMPLE_LINE_COUNT : 1)
-          .filter(line -> line.countValues() > 1)
-          .findFirst()
-          .ifPresent(header -> tables.add(new CsvTable(input, dialect, header)));
+      List<Line> sample = readSample(dialect);
+      Line header = findHeaderLine(sample).orElse(null);
+      if (header != null) {
+        tables.add(new CsvTable(input, dialect, header));
+        hasUnmarkedHeader |=
+            !header.startsWithCommentMarker() && createValidator(sample).hasHeaderEvidence(header);
+      }
     }
-    if (tables.isEmpty()) {
-      return findSingleColumn(dialects.getFirst());
+    if (hasUnmarkedHeader) {
+      // A comment may contain another delimiter than the table's.
+      tables.removeIf(table -> table.header().startsWithCommentMarker());
     }
+    return tables.isEmpty() ? findSingleColumn(dialects.getFirst()) : selectFirstTable(tables);
+  }
+
+  /** The header is the first line with two values or more, unless that is a comment. */
+  private Optional<Line> findHeaderLine(List<Line> sample) {
+    if (csv.headerLine() != null) {
+      return sample.stream().limit(1).filter(line -> line.countValues() > 1).findFirst();
+    }
+    List<Line> candidates =
+        sample.stream().filter(line -> line.countValues() > 1 && !line.isComment()).toList();
+    List<Line> marked = candidates.stream().takeWhile(Line::startsWithCommentMarker).toList();
+    Optional<Line> unmarked = candidates.stream().skip(marked.size()).findFirst();
+    if (marked.isEmpty()) {
+      return unmarked;
+    }
+    // "#,title" and "# id,title" are headers, and "# Exported on Monday, 9:00" is a comment.
+    CsvHeaderValidator validator = createValidator(sample);
+    if (unmarked.isEmpty()) {
+      return marked.stream().limit(1).filter(validator::hasHeaderEvidence).findFirst();
+    }
+    return unmarked
+        .filter(validator::hasHeaderEvidence)
+        .or(() -> marked.stream().filter(validator::hasHeaderEvidence).findFirst())
+        .or(() -> unmarked);
+  }
+
+  private CsvTable selectFirstTable(List<CsvTable> tables) {
     tables.sort(Comparator.comparingLong(table -> table.header().number()));
     CsvTable first = tables.getFirst();
     if (tables.size() > 1 && tables.get(1).header().number() == first.header().number()) {
       throw new CommandException(
-          "%s: the columns are either %s or %s; pass --delimiter"
+          "%s: the columns are either %s or %s; pass --delimiter, and --header-line if that is not the header"
               .formatted(
                   getLocation(first.header()),
-                  formatCells(first.header()),
-                  formatCells(tables.get(1).header())));
+                  first.header().formatCells(),
+                  tables.get(1).header().formatCells()));
     }
     return first;
   }
 
   private CsvTable findSingleColumn(CsvDialect dialect) throws IOException {
     List<Line> sample = readSample(dialect);
-    if (sample.isEmpty()) {
-      throw new CommandException(input.name() + ": found no header row that names the columns");
+    Line header =
+        sample.stream()
+            .filter(line -> csv.headerLine() != null || !line.isComment())
+            .findFirst()
+            .orElse(null);
+    if (header == null) {
+      // Throws if a quoting error ended the sample.
+      new CsvTable(input, dialect, new Line(Long.MAX_VALUE, List.of(), 0, false, List.of()))
+          .forEachLine(_ -> {}, _ -> {});
+      throw new CommandException(
+          csv.headerLine() == null
+              ? input.name() + ": found no header row that names the columns"
+              : "%s ends before --header-line %d".formatted(input.name(), csv.headerLine()));
     }
-    return new CsvTable(input, dialect, sample.getFirst());
+    if (csv.delimiter() == null && dialect.delimiter() == '\t') {
+      for (char delimiter : DELIMITERS) {
+        if (header.cells().getFirst().indexOf(delimiter) >= 0) {
+          throw new CommandException(
+              "%s: %s has no tab; pass --delimiter '%s', or --delimiter tab if it is one column"
+                  .formatted(getLocation(header), header.formatCells(), delimiter));
+        }
+      }
+    }
+    return new CsvTable(input, dialect, header);
+  }
+
+  private CsvHeaderValidator createValidator(List<Line> sample) {
+    return new CsvHeaderValidator(input.name(), sample, options, isMappedField);
   }
 
   private List<CsvDialect> listDialects() {
@@ -183,33 +220,6 @@ final class CsvTableLocator {
     boolean hasQuoting = Objects.requireNonNullElse(csv.hasQuoting(), true);
     return (csv.delimiter() == null ? byExtension : List.of(csv.delimiter()))
         .stream().map(delimiter -> new CsvDialect(delimiter, hasQuoting)).toList();
-  }
-
-  /** Throws if the line before or after the header could be the header too. */
-  private void checkHeader(CsvTable table) throws IOException {
-    Line header = table.header();
-    if (options.idField() != null && header.cells().contains(options.idField())) {
-      return;
-    }
-    List<Line> sample = readSample(table.dialect());
-    int index = sample.indexOf(header);
-    // A spreadsheet pads a title to the width of the table, and a report leaves a blank line.
-    long unpaddedLineCount =
-        sample.subList(0, index).stream().filter(line -> !line.hasDelimiter()).count();
-    if (unpaddedLineCount > 1
-        || (index > 0 && !sample.get(index - 1).hasDelimiter() && !header.followsBlankLine())) {
-      throw createHeaderException(sample.getFirst(), header);
-    }
-    Line next = sample.get(Math.min(index + 1, sample.size() - 1));
-    boolean isSeparated =
-        next.followsBlankLine()
-            && index + 2 < sample.size()
-            && !sample.get(index + 2).followsBlankLine();
-    if (next.cells().size() > header.cells().size()
-        || !next.hasDelimiter()
-        || ((isSeparated || header.hasFormattedValue()) && !next.hasFormattedValue())) {
-      throw createHeaderException(header, next);
-    }
   }
 
   /**
@@ -259,18 +269,7 @@ final class CsvTableLocator {
     return sample;
   }
 
-  private CommandException createHeaderException(Line first, Line second) {
-    return new CommandException(
-        "%s: the header is either %s or, on line %d, %s; pass --header-line"
-            .formatted(
-                getLocation(first), formatCells(first), second.number(), formatCells(second)));
-  }
-
   private String getLocation(Line line) {
     return Row.formatLocation(input.name(), line.number());
-  }
-
-  private static String formatCells(Line line) {
-    return "[" + String.join("] [", line.cells()) + "]";
   }
 }

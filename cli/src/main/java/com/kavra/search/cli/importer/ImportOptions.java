@@ -24,7 +24,8 @@ public record ImportOptions(
       @Nullable Boolean hasQuoting,
       @Nullable Integer headerLine,
       @Nullable DecimalSeparator decimalSeparator,
-      boolean allowsShortRows) {}
+      boolean allowsShortRows,
+      boolean allowsScientificNotation) {}
 
   /** An input format. JSON covers an array of objects and JSON Lines. */
   public enum Format {

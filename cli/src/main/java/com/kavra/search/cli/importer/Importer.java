@@ -148,10 +148,15 @@ public final class Importer {
       newFields.applyMapping(mapping, input.name(), sink);
       reader.readRows(progress);
     } catch (CharacterCodingException e) {
+      String declaredEncoding = input.findDeclaredEncoding();
       throw new CommandException(
-          "%s: the text is not valid %s; pass --encoding, for example --encoding windows-1252"
+          "%s: the text is not valid %s"
               .formatted(
-                  Row.formatLocation(input.name(), input.findUndecodableLine()), input.encoding()),
+                  Row.formatLocation(input.name(), input.findUndecodableLine()),
+                  declaredEncoding == null
+                      ? input.encoding() + "; pass --encoding, for example --encoding windows-1252"
+                      : declaredEncoding
+                          + ", which the byte order mark declares; correct the line"),
           e);
     } catch (IOException e) {
       throw new CommandException(input.name() + " cannot be read: " + e, e);

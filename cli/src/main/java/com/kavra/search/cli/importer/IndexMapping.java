@@ -40,7 +40,7 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
   static final JsonNode INTEGER_SAMPLE = IntNode.valueOf(1);
 
   /** A float cannot hold this fraction. */
-  static final JsonNode DOUBLE_SAMPLE = Scalar.createFractionNode("16777216.5");
+  static final JsonNode DOUBLE_SAMPLE = Scalar.createNumberNode("16777216.5");
 
   /** More fields suggest keys that are data, which the default limit is meant to stop. */
   private static final int MAX_RAISED_FIELD_LIMIT = 20_000;
@@ -88,6 +88,14 @@ record IndexMapping(RestClient client, String indexPath, Mapping mapping) {
         && !field.options().ignoresMalformed()
         && !scalar.text().isEmpty()
         && !scalar.isValidFor(field);
+  }
+
+  /** Returns whether a string field or a copy would index the text of a number at {@code path}. */
+  boolean indexesNumberText(String path) {
+    return Stream.of(INTEGER_SAMPLE, DOUBLE_SAMPLE)
+        .flatMap(sample -> predictFields(path, sample).stream())
+        .anyMatch(
+            field -> !ObservedField.isNumber(field) || !field.options().getCopyTargets().isEmpty());
   }
 
   /** Returns whether an integer and a fraction at {@code path} match the same dynamic template. */

@@ -30,6 +30,7 @@ import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ChecksumInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file or zip entry, which can be read more than once.
@@ -99,12 +100,22 @@ record Input(String name, Charset encoding, IOFunction<LongConsumer, InputStream
     }
   }
 
+  /** Returns the encoding that a byte order mark declares, which overrides {@code --encoding}. */
+  @Nullable String findDeclaredEncoding() throws IOException {
+    try (BOMInputStream bytes = openBytes(_ -> {})) {
+      return bytes.getBOMCharsetName();
+    }
+  }
+
+  private BOMInputStream openBytes(LongConsumer progress) throws IOException {
+    return BOMInputStream.builder()
+        .setInputStream(opener.apply(progress))
+        .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+        .get();
+  }
+
   private Reader openReader(LongConsumer progress, CodingErrorAction onError) throws IOException {
-    BOMInputStream bytes =
-        BOMInputStream.builder()
-            .setInputStream(opener.apply(progress))
-            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-            .get();
+    BOMInputStream bytes = openBytes(progress);
     Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding;
     return new InputStreamReader(
         bytes, charset.newDecoder().onMalformedInput(onError).onUnmappableCharacter(onError));

@@ -158,8 +158,7 @@ final class JsonRowReader {
         }
         yield array;
       }
-      case VALUE_NUMBER_FLOAT -> Scalar.createFractionNode(parser.getString());
-      case VALUE_NUMBER_INT -> nodes.numberNode(parser.getBigIntegerValue());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Scalar.createNumberNode(parser.getString());
       case VALUE_STRING -> nodes.stringNode(parser.getString());
       case VALUE_NULL -> nodes.nullNode();
       default -> nodes.booleanNode(parser.getBooleanValue());

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -109,10 +110,11 @@ final class NewFields {
                 undecidedPaths.remove(path);
               }
             }
-            return value.isIntegralNumber()
+            Scalar scalar = Scalar.fromNode(value);
+            return scalar.token() == JsonToken.VALUE_NUMBER_INT
                     && !Scalar.isUnsafeInteger(value)
                     && fractionalPaths.contains(path)
-                ? Scalar.createFractionNode(value.asString() + ".0")
+                ? Scalar.createNumberNode(scalar.text() + ".0")
                 : value;
           });
     }

@@ -5,30 +5,40 @@ import com.kavra.search.model.document.DynamicMapper;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.MappingOptions;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BigIntegerNode;
 import tools.jackson.databind.node.POJONode;
 import tools.jackson.databind.util.RawValue;
 
 /** A JSON scalar as the server receives it. The text of a string has no quotes. */
 record Scalar(JsonToken token, String text) {
+  private static final String NEGATIVE_ZERO = "-0";
+  private static final Pattern INTEGER = Pattern.compile("-?\\d+");
   private static final Pattern EPOCH_MILLIS = Pattern.compile("-?[1-9]\\d{10,12}");
   private static final Pattern YEAR_OR_MONTH = Pattern.compile("[12]\\d{3}(-(0[1-9]|1[0-2]))?");
 
   /** Returns a node that is written as {@code text}. A decimal node turns 0.0000001 into 1E-7. */
-  static JsonNode createFractionNode(String text) {
-    return Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
+  static JsonNode createNumberNode(String text) {
+    return INTEGER.matcher(text).matches() && !text.equals(NEGATIVE_ZERO)
+        ? BigIntegerNode.valueOf(new BigInteger(text))
+        : Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(text));
   }
 
   static boolean isFraction(JsonNode node) {
-    return node.isPojo();
+    return node.isPojo() && fromNode(node).token() == JsonToken.VALUE_NUMBER_FLOAT;
   }
 
   static Scalar fromNode(JsonNode node) {
-    return node instanceof POJONode holder && holder.getPojo() instanceof RawValue fraction
-        ? new Scalar(JsonToken.VALUE_NUMBER_FLOAT, fraction.rawValue().toString())
-        : new Scalar(node.asToken(), node.asString());
+    if (node instanceof POJONode holder && holder.getPojo() instanceof RawValue number) {
+      String text = number.rawValue().toString();
+      return new Scalar(
+          text.equals(NEGATIVE_ZERO) ? JsonToken.VALUE_NUMBER_INT : JsonToken.VALUE_NUMBER_FLOAT,
+          text);
+    }
+    return new Scalar(node.asToken(), node.asString());
   }
 
   /** Returns the field that dynamic mapping without templates gives this value. */

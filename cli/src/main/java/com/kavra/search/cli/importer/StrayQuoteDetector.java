@@ -1,0 +1,55 @@
+package com.kavra.search.cli.importer;
+
+import com.kavra.search.cli.error.CommandException;
+import com.kavra.search.cli.importer.CsvDialect.JoinedLine;
+import com.kavra.search.cli.importer.CsvDialect.Line;
+import java.util.List;
+
+/**
+ * Two stray quotes are valid CSV, and make one cell of the rows between them. This finds the
+ * records whose lines could be such rows.
+ *
+ * @param quotesPlainCells whether the input's writer quotes cells that do not need it, and so
+ *     probably escapes every quote
+ */
+record StrayQuoteDetector(CsvTable table, boolean allowsShortRows, boolean quotesPlainCells) {
+  /** Throws if {@code line} is either one row with a line break in a cell, or several rows. */
+  void checkRecord(Line line) {
+    if (line.joinedLines().size() > 1
+        && (enclosesRows(line) || (!quotesPlainCells && startsAndEndsWithRow(line)))) {
+      throw new CommandException(
+          "%s: a pair of double quotes joins %d lines that can be rows; pass --quotes if that is one cell, or else remove the two quotes or pass --no-quotes"
+              .formatted(
+                  Row.formatLocation(table.input().name(), line.number()),
+                  line.joinedLines().size()));
+    }
+  }
+
+  /** Returns whether most lines between the first and the last have exactly a row's cells. */
+  private boolean enclosesRows(Line line) {
+    List<JoinedLine> inner = line.joinedLines().subList(1, line.joinedLines().size() - 1);
+    int columnCount = table.header().cellCount();
+    return columnCount > 1
+        && 2 * inner.stream().filter(joined -> joined.unspacedCellCount() == columnCount).count()
+            > inner.size();
+  }
+
+  private boolean startsAndEndsWithRow(Line line) {
+    List<JoinedLine> lines = line.joinedLines();
+    int columnCount = table.header().cells().size();
+    int minCellCount = allowsShortRows ? Math.min(2, columnCount) : columnCount;
+    int maxCellCount = Math.max(table.header().cellCount(), line.cellCount());
+    if (lines.getFirst().cellCount() < minCellCount
+        || 2 * lines.stream().filter(joined -> joined.cellCount() >= minCellCount).count()
+            < lines.size()) {
+      return false;
+    }
+    JoinedLine last = lines.getLast();
+    if (last.unspacedCellCount() >= Math.max(columnCount, line.cellCount())) {
+      return true;
+    }
+    // Two lines with spaces after their delimiters, the first wider than a row, are prose.
+    return (last.cellCount() == line.cellCount() || last.cellCount() == table.header().cellCount())
+        && (lines.size() > 2 || lines.getFirst().cellCount() <= maxCellCount);
+  }
+}
