@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.cli.KavraCommand;
 import com.kavra.search.client.RestResponse;
+import com.kavra.search.model.codec.Json;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -527,6 +528,17 @@ final class JobsIT {
   }
 
   @Test
+  void remoteReindexForwardsAQueryThatOnlyTheRemoteClusterUnderstands() {
+    String query = "{'has_child':{'type':'offer','query':{'range':{'price':{'gte':1.10}}}}}";
+    String body =
+        "{'source': {'query': %s, 'index': 'quote', 'remote': {'host': 'http://127.0.0.1:%d'}}, 'dest': {'index': 'unused'}}"
+            .formatted(query, remote.getAddress().getPort());
+
+    assertThat(Json.MAPPER.readTree(post("/_reindex", body).body()).at("/error/reason").asString())
+        .contains("status 400", query.replace('\'', '"'));
+  }
+
+  @Test
   void remoteReindexCopiesEveryPage() {
     fillIndex("foreign", 7);
     JsonNode response =
@@ -580,6 +592,8 @@ final class JobsIT {
         switch (exchange.getRequestURI().getPath()) {
           case "/redirect/_search" -> new RestResponse(307, "{}");
           case "/echo/_search" -> new RestResponse(401, authorization);
+          case "/quote/_search" ->
+              new RestResponse(400, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
           case "/partial/_search" ->
               new RestResponse(200, "{\"_shards\": {\"failed\": 1}, \"hits\": {\"hits\": []}}");
           default ->

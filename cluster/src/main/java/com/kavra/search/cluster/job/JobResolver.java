@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexNameResolver;
@@ -61,8 +62,7 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
 
   CompletableFuture<Resolution> resolveRemote(RemoteSource source, double requestsPerSecond) {
     JobAction.Copy copy = (JobAction.Copy) request.action();
-    return source
-        .startSearch(requestsPerSecond)
+    return startRemoteSearch(source, requestsPerSecond, /* retryCount= */ 0)
         .thenCompose(
             matchCount ->
                 createDestination(copy.destination(), List.of())
@@ -73,6 +73,22 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
                                 describeCopy(source.getDescription(), index),
                                 matchCount,
                                 startEpochMillis)));
+  }
+
+  private CompletableFuture<Long> startRemoteSearch(
+      RemoteSource source, double requestsPerSecond, int retryCount) {
+    return source
+        .startSearch(requestsPerSecond)
+        .exceptionallyComposeAsync(
+            failure ->
+                KavraException.unwrap(failure) instanceof TransientRemoteException
+                        && retryCount < RetryPolicy.MAX_UNREGISTERED_RETRY_COUNT
+                    ? context
+                        .awaitDelay(RetryPolicy.computeDelay(retryCount))
+                        .thenCompose(
+                            _ -> startRemoteSearch(source, requestsPerSecond, retryCount + 1))
+                    : CompletableFuture.failedFuture(failure),
+            context.executor());
   }
 
   private static String describeCopy(String source, JobIndex destination) {

@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The documents of another cluster, which can be read once. Futures complete on any thread. */
+/**
+ * The documents of another cluster, which can be read once. Futures complete on any thread. A call
+ * that fails with {@link TransientRemoteException} may be repeated.
+ */
 public interface RemoteSource {
   /**
    * Starts the search, and returns the number of matches.

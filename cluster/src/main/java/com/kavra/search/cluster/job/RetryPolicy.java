@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 
 /**
  * The retries of one step of a job. A registered job outlasts unavailability, and an unregistered
- * one only a short overload. A read that may have ended two nodes is not repeated. Confined to the
- * job executor.
+ * one only a short overload or a short outage of a remote source. A read that may have ended two
+ * nodes is not repeated. Confined to the job executor.
  */
 final class RetryPolicy {
-  private static final int MAX_UNREGISTERED_RETRY_COUNT = 10;
+  static final int MAX_UNREGISTERED_RETRY_COUNT = 10;
   private static final long MAX_STALL_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long FIRST_DELAY_MILLIS = 40;
   private static final int MAX_REGISTERED_DOUBLING_COUNT = 5;
@@ -50,7 +50,11 @@ final class RetryPolicy {
     int doublingCount =
         attempt.isRegistered() ? Math.min(retryCount, MAX_REGISTERED_DOUBLING_COUNT) : retryCount;
     retryCount++;
-    return attempt.context.awaitDelay(Duration.ofMillis(FIRST_DELAY_MILLIS << doublingCount));
+    return attempt.context.awaitDelay(computeDelay(doublingCount));
+  }
+
+  static Duration computeDelay(int doublingCount) {
+    return Duration.ofMillis(FIRST_DELAY_MILLIS << doublingCount);
   }
 
   <T> CompletableFuture<T> callWithRetries(
@@ -66,7 +70,9 @@ final class RetryPolicy {
         .exceptionallyCompose(
             failure -> {
               KavraException error = KavraException.from(failure);
-              if (error instanceof SuspectedCrashCauseException || !allowsRetry(error.getType())) {
+              ErrorType type =
+                  error instanceof TransientRemoteException ? ErrorType.BUSY : error.getType();
+              if (error instanceof SuspectedCrashCauseException || !allowsRetry(type)) {
                 return failedFuture(failure);
               }
               retryListener.run();

@@ -101,7 +101,8 @@ public final class JobEndpoints {
     MemoryBudget budget = request.getMemoryAccount().getBudget();
     // An HTTP client reads the trust store, for which an event loop must not wait.
     return CompletableFuture.supplyAsync(
-            () -> new RemoteScroll(remote, source, job, budget), Thread::startVirtualThread)
+            () -> new RemoteScroll(remote, source, parser.findRemoteQuery(), job, budget),
+            Thread::startVirtualThread)
         .thenCompose(scroll -> jobs.startJob(job, scroll, options))
         .thenApply(JobRenderer::renderAnswer);
   }

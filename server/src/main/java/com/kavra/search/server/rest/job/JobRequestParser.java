@@ -24,6 +24,7 @@ import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.search.SearchBodies;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -41,6 +42,7 @@ final class JobRequestParser {
   private @Nullable String sourceExpression;
   private @Nullable String destination;
   private @Nullable RemoteConnection remote;
+  private @Nullable JsonNode remoteQuery;
   private boolean isCreateOnly;
   private JobAction.CopyMode versionMode = JobAction.CopyMode.ALWAYS;
 
@@ -100,6 +102,9 @@ final class JobRequestParser {
             default -> readCommonField("reindex", key.equals("size") ? "max_docs" : key, cursor);
           }
         });
+    if (remote != null) {
+      remoteQuery = search.remove("query");
+    }
     if (isCreateOnly && versionMode != JobAction.CopyMode.ALWAYS) {
       throw ErrorType.VALIDATION.createException(
           "[op_type] create supports only [version_type] internal");
@@ -124,6 +129,11 @@ final class JobRequestParser {
 
   @Nullable RemoteConnection findRemote() {
     return remote;
+  }
+
+  /** Returns {@code source.query} of a remote reindex. Only the remote cluster parses it. */
+  @Nullable JsonNode findRemoteQuery() {
+    return remoteQuery;
   }
 
   private void readQueryParameter() {

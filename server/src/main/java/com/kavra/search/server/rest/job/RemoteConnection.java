@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,10 +44,12 @@ final class RemoteConnection {
   private final HostAndPort address;
   private final Duration connectTimeout;
   private final Duration responseTimeout;
-  private final @Nullable String encodedCredentials;
+  private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** Any header may be a credential. */
   private final List<String> secrets;
 
-  private RemoteConnection(Map<String, String> fields) {
+  private RemoteConnection(Map<String, String> fields, Map<String, String> requestedHeaders) {
     checkArgument(
         KEYS.containsAll(fields.keySet())
             && fields.containsKey("username") == fields.containsKey("password"));
@@ -62,31 +65,40 @@ final class RemoteConnection {
             baseUri.getHost(), baseUri.getPort() < 0 ? defaultPort : baseUri.getPort());
     connectTimeout = parseTimeout(fields, "connect_timeout");
     responseTimeout = parseTimeout(fields, "socket_timeout");
-    encodedCredentials =
-        fields.containsKey("username")
-            ? Base64.getEncoder()
-                .encodeToString(
-                    (fields.get("username") + ":" + fields.get("password")).getBytes(UTF_8))
-            : null;
+    headers.putAll(requestedHeaders);
+    if (fields.containsKey("username")) {
+      checkArgument(!headers.containsKey("authorization"));
+      byte[] credentials = (fields.get("username") + ":" + fields.get("password")).getBytes(UTF_8);
+      headers.put("authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+    }
     secrets =
-        encodedCredentials == null
-            ? List.of()
-            : Stream.of(fields.getOrDefault("username", ""), fields.getOrDefault("password", ""))
-                .filter(secret -> !secret.isEmpty())
-                .toList();
+        Stream.concat(
+                Stream.of(fields.getOrDefault("username", ""), fields.getOrDefault("password", "")),
+                headers.values().stream())
+            .filter(secret -> !secret.isEmpty())
+            .toList();
+    // The HTTP client refuses a line break in a header, and the headers that it sets itself.
+    var _ = createRequest("GET", "/", null);
   }
 
   static RemoteConnection read(JsonCursor cursor) {
     try {
       Map<String, String> fields = new HashMap<>();
+      Map<String, String> headers = new HashMap<>();
       for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
-        fields.put(key, cursor.readString());
+        if (key.equals("headers")) {
+          for (String name = cursor.firstField(); name != null; name = cursor.nextField()) {
+            headers.put(name, cursor.readString());
+          }
+        } else {
+          fields.put(key, cursor.readString());
+        }
       }
-      return new RemoteConnection(fields);
+      return new RemoteConnection(fields, headers);
     } catch (KavraException | JacksonException | IllegalArgumentException _) {
       // Each of these may quote the input.
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "[remote] must have a [host] of the form http(s)://host:port without credentials, and may have [username] with [password], and a positive [socket_timeout] and [connect_timeout]");
+          "[remote] must have a [host] of the form http(s)://host:port without credentials, and may have [username] with [password], a positive [socket_timeout] and [connect_timeout], and [headers] with one line of text each, other than Host, Connection, Content-Length, Expect, Upgrade, or Authorization beside [username]");
     }
   }
 
@@ -121,18 +133,16 @@ final class RemoteConnection {
                 body == null
                     ? HttpRequest.BodyPublishers.noBody()
                     : HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
-    return (encodedCredentials == null
-            ? request
-            : request.header("authorization", "Basic " + encodedCredentials))
-        .build();
+    headers.forEach(request::setHeader);
+    return request.build();
   }
 
   /**
    * Returns a text that may quote the remote cluster. That can repeat a credential in any encoding,
-   * so with credentials only an error type remains of it.
+   * so with credentials or headers only an error type remains of it.
    */
   String redactText(String text) {
-    if (encodedCredentials == null) {
+    if (headers.isEmpty()) {
       return text;
     }
     Matcher type = ERROR_TYPE.matcher(text);

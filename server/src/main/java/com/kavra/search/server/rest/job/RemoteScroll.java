@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.UrlEscapers;
 import com.kavra.search.cluster.job.RemoteSource;
+import com.kavra.search.cluster.job.TransientRemoteException;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -18,16 +19,20 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A scroll of another OpenSearch cluster. One request runs at a time, on a virtual thread. */
@@ -40,6 +45,8 @@ final class RemoteScroll implements RemoteSource {
 
   private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(100);
 
+  private static final Set<Integer> TRANSIENT_STATUSES = Set.of(429, 502, 503, 504);
+
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** A response exists in a growing buffer, as an array, and as documents. */
@@ -47,6 +54,7 @@ final class RemoteScroll implements RemoteSource {
 
   private final RemoteConnection connection;
   private final String indexExpression;
+  private final @Nullable JsonNode query;
   private final JobRequest request;
   private final HttpClient client;
   private final MemoryAccount account;
@@ -54,15 +62,18 @@ final class RemoteScroll implements RemoteSource {
   private final AtomicReference<@Nullable List<FetchedDocument>> firstPage =
       new AtomicReference<>();
   private final AtomicLong unreadCount = new AtomicLong();
+  private volatile boolean hasResponded;
   private volatile Duration keepAlive = MIN_KEEP_ALIVE;
 
   RemoteScroll(
       RemoteConnection connection,
       String indexExpression,
+      @Nullable JsonNode query,
       JobRequest request,
       MemoryBudget budget) {
     this.connection = connection;
     this.indexExpression = indexExpression;
+    this.query = query;
     this.request = request;
     client = connection.createClient();
     account = budget.openAccount();
@@ -74,6 +85,9 @@ final class RemoteScroll implements RemoteSource {
         RequestTrees.parseObject(request.search().getBytes(UTF_8))
             .put("version", true)
             .put("sort", "_doc");
+    if (query != null) {
+      body.set("query", query);
+    }
     String path =
         "/%s/_search?scroll=%s"
             .formatted(
@@ -157,19 +171,22 @@ final class RemoteScroll implements RemoteSource {
     return fetchResponse(connection.createRequest("GET", "/", null), /* isRepeatable= */ true)
         .thenAccept(
             response -> {
-              if (response.status() == 429) {
-                throw ErrorType.BUSY.createException("[%s] answered with status 429", connection);
+              if (TRANSIENT_STATUSES.contains(response.status())) {
+                throw createStatusError(response.status(), response.body());
               }
               if (!new String(response.body(), UTF_8).contains("\"Kavra Search\"")) {
                 throw createError(
                     ErrorType.INTERNAL,
-                    "the scroll ended %d documents before its [hits.total]"
+                    "the scroll ended %d documents before its [hits.total], as it does if a response was lost; start the reindex again"
                         .formatted(unreadCount.get()));
               }
             });
   }
 
-  /** Only a 429 is retryable: after any other failure the scroll may have advanced. */
+  /**
+   * A scroll of OpenSearch may have advanced before a transient failure. Its repetition then skips
+   * a page, which {@link #checkEarlyEnd} reports. A scroll id of Kavra Search is a fixed position.
+   */
   private CompletableFuture<RemotePage> fetchPage(
       String path, ObjectNode body, boolean isFirstPage) {
     return fetchResponse(connection.createRequest("POST", path, body), isFirstPage)
@@ -196,14 +213,32 @@ final class RemoteScroll implements RemoteSource {
         .exceptionally(
             failure -> {
               Throwable cause = KavraException.unwrap(failure);
-              throw cause instanceof KavraException refusal
-                  ? refusal
-                  : createError(
-                      ErrorType.INTERNAL,
-                      cause.getClass().getSimpleName()
-                          + ": "
-                          + connection.redactText(String.valueOf(cause.getMessage())));
+              if (cause instanceof KavraException refusal) {
+                throw refusal;
+              }
+              String reason =
+                  cause.getClass().getSimpleName()
+                      + ": "
+                      + connection.redactText(String.valueOf(cause.getMessage()));
+              throw isTransientFailure(cause)
+                  ? new TransientRemoteException(
+                      ErrorType.UNAVAILABLE,
+                      "cannot read from [%s]: %s".formatted(connection, reason))
+                  : createError(ErrorType.INTERNAL, reason);
             });
+  }
+
+  /**
+   * Before the first response, a failed connection suggests a wrong host, and so fails at once. A
+   * request that has timed out may still be running, and so is not repeated.
+   */
+  private boolean isTransientFailure(Throwable cause) {
+    return switch (cause) {
+      case HttpConnectTimeoutException _ -> hasResponded;
+      case HttpTimeoutException _ -> false;
+      case IOException _ -> hasResponded;
+      default -> false;
+    };
   }
 
   private Response sendRequest(HttpRequest httpRequest, boolean isRepeatable) {
@@ -211,6 +246,7 @@ final class RemoteScroll implements RemoteSource {
     try {
       HttpResponse<InputStream> response =
           client.send(httpRequest, HttpResponse.BodyHandlers.ofInputStream());
+      hasResponded = true;
       try (InputStream input = response.body()) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         for (byte[] chunk = input.readNBytes(CHUNK_BYTES);
@@ -251,13 +287,7 @@ final class RemoteScroll implements RemoteSource {
 
   private RemotePage parseResponse(int status, byte[] body) {
     if (status != 200) {
-      ErrorType type =
-          status == 429
-              ? ErrorType.BUSY
-              : status < 500 ? ErrorType.ILLEGAL_ARGUMENT : ErrorType.INTERNAL;
-      throw type.createException(
-          "[%s] answered with status %d: %.1000s",
-          connection, status, connection.redactText(new String(body, UTF_8)));
+      throw createStatusError(status, body);
     }
     try {
       RemotePage page = JsonCursor.parsePage(body, RemotePage::new);
@@ -267,6 +297,18 @@ final class RemoteScroll implements RemoteSource {
       throw createError(
           ErrorType.INTERNAL, "malformed response: " + connection.redactText(e.getMessage()));
     }
+  }
+
+  private KavraException createStatusError(int status, byte[] body) {
+    String message =
+        "[%s] answered with status %d: %.1000s"
+            .formatted(connection, status, connection.redactText(new String(body, UTF_8)));
+    if (TRANSIENT_STATUSES.contains(status)) {
+      return new TransientRemoteException(
+          status == 429 ? ErrorType.BUSY : ErrorType.UNAVAILABLE, message);
+    }
+    return new KavraException(
+        status < 500 ? ErrorType.ILLEGAL_ARGUMENT : ErrorType.INTERNAL, message);
   }
 
   private KavraException createError(ErrorType type, String cause) {

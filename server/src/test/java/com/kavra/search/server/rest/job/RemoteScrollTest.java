@@ -50,12 +50,16 @@ final class RemoteScrollTest {
   private static final String HIT = "{'_id': 'a', '_version': 1, '_source': {}}";
   private static final double UNTHROTTLED = JobState.UNTHROTTLED;
 
+  /** The status of a request whose connection is closed. */
+  private static final int NO_RESPONSE = 0;
+
   private record Response(int status, String body) {}
 
   private final Queue<Response> responses = new ConcurrentLinkedQueue<>();
   private final Queue<String> requests = new ConcurrentLinkedQueue<>();
+  private final Queue<String> authorizations = new ConcurrentLinkedQueue<>();
   private final MemoryBudget budget = new MemoryBudget(16 << 20);
-  private final Map<String, String> connectionFields = new HashMap<>();
+  private final Map<String, Object> connectionFields = new HashMap<>();
   private HttpServer server;
   private RemoteScroll scroll;
 
@@ -122,23 +126,8 @@ final class RemoteScrollTest {
     addPage("3", HIT.replace("'a'", "'c'"));
     addPage("3", "");
     addResponse("{'tagline': 'The OpenSearch Project'}");
-    JobRequest request =
-        new JobRequest(
-            new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, null),
-            "{}",
-            /* batchSize= */ 1,
-            maxDocumentCount,
-            /* proceedsAfterConflicts= */ false,
-            /* timeoutMillis= */ 1000);
 
-    JobState state;
-    try (RemoteJobRunner runner = new RemoteJobRunner(budget, /* writeListener= */ _ -> {})) {
-      state =
-          runner
-              .startJob(request, new RemoteScroll(createConnection(), "listings", request, budget))
-              .join()
-              .state();
-    }
+    JobState state = runJob(maxDocumentCount);
 
     assertThat(state.progress().getCount(JobCounter.CREATED)).isEqualTo(2);
     if (fails) {
@@ -146,6 +135,52 @@ final class RemoteScrollTest {
     } else {
       assertThat(state.result().error()).isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 502, 503, 504})
+  void jobRepeatsEachRequestAfterATransientStatus(int status) {
+    responses.add(new Response(status, "<html>"));
+    addPage("3", HIT);
+    responses.add(new Response(status, "<html>"));
+    responses.add(new Response(NO_RESPONSE, ""));
+    responses.add(new Response(NO_RESPONSE, ""));
+    addPage("3", HIT.replace("'a'", "'b'"));
+    addPage("3", "");
+    responses.add(new Response(status, "<html>"));
+    addPage("3", "");
+    addResponse("{'tagline': 'Kavra Search'}");
+
+    JobState state = runJob(Long.MAX_VALUE);
+
+    assertThat(state.result().error()).isNull();
+    assertThat(state.progress().getCount(JobCounter.CREATED)).isEqualTo(2);
+    assertThat(responses).isEmpty();
+  }
+
+  @Test
+  void headersAreSentAndNeverQuoted() {
+    connectionFields.put("headers", Map.of("Authorization", "ApiKey s3cr3t"));
+    responses.add(new Response(401, "security_exception: s3cr3t"));
+
+    assertThat(catchError(startSearch(UNTHROTTLED))).hasMessageEndingWith("exception [redacted]");
+    assertThat(authorizations).containsExactly("ApiKey s3cr3t");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Host, s3cr3t",
+    "X-Key, 's3cr3t\r\nX-Other: 1'",
+    "X Key, s3cr3t",
+    "authorization, s3cr3t"
+  })
+  void invalidHeaderGets400(String name, String value) {
+    connectionFields.putAll(
+        Map.of("username", USERNAME, "password", PASSWORD, "headers", Map.of(name, value)));
+
+    assertThat(catchThrowable(this::createConnection))
+        .hasMessageContaining("[headers]")
+        .hasMessageNotContaining("s3cr3t");
   }
 
   @ParameterizedTest
@@ -272,6 +307,24 @@ final class RemoteScrollTest {
     return echoes;
   }
 
+  private JobState runJob(long maxDocumentCount) {
+    JobRequest request =
+        new JobRequest(
+            new JobAction.Copy(RemoteJobRunner.DESTINATION, JobAction.CopyMode.ALWAYS, null),
+            "{}",
+            /* batchSize= */ 1,
+            maxDocumentCount,
+            /* proceedsAfterConflicts= */ false,
+            /* timeoutMillis= */ 1000);
+    try (RemoteJobRunner runner = new RemoteJobRunner(budget, /* writeListener= */ _ -> {})) {
+      return runner
+          .startJob(
+              request, new RemoteScroll(createConnection(), "listings", null, request, budget))
+          .join()
+          .state();
+    }
+  }
+
   private static KavraException catchError(CompletableFuture<?> future) {
     return KavraException.from(catchThrowable(future::join));
   }
@@ -298,7 +351,7 @@ final class RemoteScrollTest {
             Long.MAX_VALUE,
             /* proceedsAfterConflicts= */ false,
             /* timeoutMillis= */ 1000);
-    scroll = new RemoteScroll(createConnection(), "listings", request, budget);
+    scroll = new RemoteScroll(createConnection(), "listings", null, request, budget);
     return scroll.startSearch(requestsPerSecond);
   }
 
@@ -307,6 +360,10 @@ final class RemoteScrollTest {
       requests.add(
           exchange.getRequestURI() + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
       Response response = responses.isEmpty() ? new Response(404, "{}") : responses.remove();
+      authorizations.addAll(exchange.getRequestHeaders().getOrDefault("Authorization", List.of()));
+      if (response.status() == NO_RESPONSE) {
+        return;
+      }
       exchange.sendResponseHeaders(response.status(), 0);
       exchange.getResponseBody().write(response.body().getBytes(UTF_8));
     }
