@@ -30,6 +30,8 @@ public record SearchTrace(
     STATISTICS,
     /** Waits for the permit of an expensive search. */
     ADMISSION,
+    /** Waits for the frame that carries the search to its shards. */
+    BATCHING,
     /** Searches every partition. */
     QUERY,
     /** Merges the results, and asks again the shards that were asked for too little. */

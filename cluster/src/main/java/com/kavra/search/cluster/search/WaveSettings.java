@@ -8,13 +8,17 @@ package com.kavra.search.cluster.search;
  * @param minShardDocumentCount a smaller shard costs less than its messages, and its sources are
  *     likely to be in memory
  * @param minShardCost a threshold saves too little on a cheaper search to pay for its round trip
+ * @param forcesFrames whether a search travels in a frame also on an idle node. From feature
+ *     version 6 on, frames replace the waves.
  */
-public record WaveSettings(int minShardCount, long minShardDocumentCount, long minShardCost) {
-  public static final WaveSettings DEFAULT = new WaveSettings(9, 4_000_000, 2_000);
+public record WaveSettings(
+    int minShardCount, long minShardDocumentCount, long minShardCost, boolean forcesFrames) {
+  public static final WaveSettings DEFAULT =
+      new WaveSettings(9, 4_000_000, 2_000, /* forcesFrames= */ false);
 
   /**
    * Lets a small index take the path of a large one. That costs each search a round trip, so it is
    * only for tests, such as those of journal/fault-testing.md.
    */
-  public static final WaveSettings ALWAYS = new WaveSettings(2, 0, 0);
+  public static final WaveSettings ALWAYS = new WaveSettings(2, 0, 0, /* forcesFrames= */ true);
 }

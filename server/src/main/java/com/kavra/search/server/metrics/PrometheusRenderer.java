@@ -140,6 +140,12 @@ final class PrometheusRenderer {
         .addCounter("hedges", "Sub-requests sent as a hedge", reads -> reads.hedgedSubRequests())
         .addCounter("failovers", "Shards that a replica did not serve", reads -> reads.failovers())
         .addCounter("redirects", "Replies that named another shard", reads -> reads.redirects())
+        .addCounter("frames", "Fan-outs that several searches shared", reads -> reads.frames())
+        .addCounter("frame_items", "Searches sent in frames", reads -> reads.frameItems())
+        .addCounter(
+            "follow_ups",
+            "Messages to the snapshots of an earlier reply",
+            reads -> reads.followUps())
         .addGauge(
             "open_sub_requests", "Sub-requests being served", reads -> reads.openSubRequests());
     new Family<>("kavra_statistics_", Map.of(Labels.EMPTY, search))

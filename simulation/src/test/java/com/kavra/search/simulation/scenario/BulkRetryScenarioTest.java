@@ -424,6 +424,7 @@ final class BulkRetryScenarioTest {
             client,
             "search.query",
             "search.prepared_query",
+            "search.frame",
             "group.applied_indexes",
             "raft.positions",
             "raft.read_index");

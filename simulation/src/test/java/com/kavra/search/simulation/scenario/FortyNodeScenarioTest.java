@@ -73,6 +73,6 @@ final class FortyNodeScenarioTest {
   }
 
   private static boolean isQuery(Message message) {
-    return message.typeName().matches("search\\.(prepared_)?query");
+    return message.typeName().equals("search.frame");
   }
 }

@@ -47,7 +47,7 @@ final class WaveScenarioTest {
 
   @Test
   void busyCoordinatorRarelySendsAMessageForABarrier() {
-    startCluster(FeatureVersion.LATEST);
+    startCluster(FeatureVersion.V5);
 
     for (int i = 0; i < 1500; i++) {
       workload.searchPage(coordinator, 1 + i % 40);
@@ -61,7 +61,7 @@ final class WaveScenarioTest {
 
   @Test
   void busyCoordinatorTakesTwoRoundTrips() {
-    startCluster(FeatureVersion.LATEST);
+    startCluster(FeatureVersion.V5);
     List<Long> counts = new ArrayList<>();
 
     for (int i = 0; i < 400; i++) {
@@ -81,7 +81,7 @@ final class WaveScenarioTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noSearchFailsWhenAnotherNodeStops(boolean isCrash) {
-    startCluster(FeatureVersion.LATEST);
+    startCluster(FeatureVersion.V5);
     for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {
       simulator.schedule(
           ROUND_TRIP.multipliedBy(4), isCrash ? node::crash : node.getProcess()::pause);

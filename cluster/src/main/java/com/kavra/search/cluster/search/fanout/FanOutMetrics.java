@@ -8,10 +8,26 @@ import java.util.concurrent.atomic.LongAdder;
  * @param hedgedSubRequests those sent while an earlier one for the same partitions was stalled
  * @param failovers shards that a replica failed to serve, so that another was asked
  * @param redirects replies that named a moved, fenced or sealed partition
+ * @param frames the fan-outs that several searches have shared
+ * @param frameItems the searches in those frames
+ * @param followUps messages to the snapshots of an earlier reply, such as fetches
  */
 public record FanOutMetrics(
-    LongAdder subRequests, LongAdder hedgedSubRequests, LongAdder failovers, LongAdder redirects) {
+    LongAdder subRequests,
+    LongAdder hedgedSubRequests,
+    LongAdder failovers,
+    LongAdder redirects,
+    LongAdder frames,
+    LongAdder frameItems,
+    LongAdder followUps) {
   FanOutMetrics() {
-    this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+    this(
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder());
   }
 }

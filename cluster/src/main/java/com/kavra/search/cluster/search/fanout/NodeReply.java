@@ -16,4 +16,9 @@ public record NodeReply<R>(
     long freshnessNanos,
     long roundTripNanos,
     ReadTiming timing,
-    R body) {}
+    R body) {
+  /** Returns this reply with another result, which took {@code newTiming} on the same snapshots. */
+  public <B> NodeReply<B> withBody(B newBody, ReadTiming newTiming) {
+    return new NodeReply<>(request, routes, freshnessNanos, roundTripNanos, newTiming, newBody);
+  }
+}

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
@@ -68,7 +69,7 @@ public final class ReadDispatcher {
     selector = new ReplicaSelector(transport, executor, scheduler);
     watchdog = new Watchdog(transport, executor);
     // Random, so that the ids of a restarted node do not name reads that peers still hold.
-    nextRequestId = new AtomicLong(random.nextLong());
+    nextRequestId = new AtomicLong(Frame.computeFrameRequestId(random.nextLong()));
     mapSource.addListener(
         map -> {
           selector.recordMap(map);
@@ -153,7 +154,7 @@ public final class ReadDispatcher {
 
   /** Returns an id that no other sub-request of this node has. */
   public long createRequestId() {
-    return nextRequestId.getAndIncrement();
+    return nextRequestId.getAndAdd(Frame.REQUEST_ID_STRIDE);
   }
 
   long getNowNanos() {

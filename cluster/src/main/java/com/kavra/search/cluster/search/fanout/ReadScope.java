@@ -56,6 +56,14 @@ public final class ReadScope implements Executor {
 
   private record BarrierStart(FanOut<?, ?> fanOut, long dueNanos) {}
 
+  /** The hold of one attempt of a read on the frame that carries it. */
+  interface FrameShare {
+    ReadScope getFrameScope();
+
+    /** Ends the hold. Later calls have no effect. */
+    void release(boolean needsPromptRelease);
+  }
+
   private final AtomicReference<@Nullable BarrierStart> barrierStart = new AtomicReference<>();
   private final Executor owner = MoreExecutors.newSequentialExecutor(Runnable::run);
   private final MemoryAccount memoryAccount;
@@ -72,6 +80,8 @@ public final class ReadScope implements Executor {
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private final UnresponsivePeers unresponsivePeers = new UnresponsivePeers();
+  private volatile boolean wasRefused;
+  private volatile @Nullable FrameShare frameShare;
   private final Map<IndexId, SearchThrottle> passedThrottles = new HashMap<>();
   private boolean hasCompletedRound;
   private volatile @Nullable SearchRequest singleIndexSearch;
@@ -139,6 +149,7 @@ public final class ReadScope implements Executor {
    * Records that a node which refuses even the cheapest reads has failed a read of {@code plan}.
    */
   void recordRefusal(ReadPlan plan) {
+    wasRefused = true;
     SearchThrottle throttle = passedThrottles.remove(plan.index().id());
     if (throttle != null) {
       throttle.recordRefusal();
@@ -155,6 +166,55 @@ public final class ReadScope implements Executor {
 
   @Nullable SearchRequest findSingleIndexSearch() {
     return singleIndexSearch;
+  }
+
+  /** Holds {@code share} until the current attempt ends. */
+  void attachShare(FrameShare share) {
+    frameShare = share;
+    if (isClosed()) {
+      releaseShare();
+    }
+  }
+
+  /**
+   * Takes over what the fan-out of {@code frameScope} has recorded, as if it were this read's own.
+   */
+  void inheritOutcome(ReadScope frameScope, ReadPlan plan) {
+    if (frameScope.wasRefused) {
+      recordRefusal(plan);
+    }
+    hasCompletedRound |= frameScope.hasCompletedRound;
+    if (frameScope.hasHedge) {
+      hasHedge = true;
+    }
+    if (frameScope.hasReplicaFailed) {
+      hasReplicaFailed = true;
+    }
+    int frameRequestCount = frameScope.getRequestCount();
+    synchronized (this) {
+      totalRequestCount += frameRequestCount;
+    }
+  }
+
+  /** Cancels one item of this scope's frame on every node, and lets the other items continue. */
+  void cancelItem(int itemIndex) {
+    for (SubRequest request : copyRequests()) {
+      if (!request.hasEnded()) {
+        sendRelease(request.createItemReference(itemIndex));
+      }
+    }
+  }
+
+  private synchronized List<SubRequest> copyRequests() {
+    return List.copyOf(requests);
+  }
+
+  private void releaseShare() {
+    FrameShare share = frameShare;
+    if (share != null) {
+      frameShare = null;
+      share.release(needsPromptRelease || expensive);
+    }
   }
 
   void recordCompletedRound() {
@@ -215,7 +275,7 @@ public final class ReadScope implements Executor {
    */
   public <Q, R> CompletableFuture<R> sendFollowUp(
       SubRequest pinning, MessageType<Q, R> type, Q message, Runnable stallListener) {
-
+    dispatcher.getMetrics().followUps().increment();
     SubRequest request =
         addRequest(
             pinning.getPeer(), pinning.getRequestId(), /* isFollowUp= */ true, stallListener);
@@ -336,7 +396,12 @@ public final class ReadScope implements Executor {
 
   /** A request that a replica is working on does not count, since every replica is as slow. */
   private boolean isWaitingForAnotherNode() {
-    return isConfirmingMap || getRequestsInFlight().stream().anyMatch(SubRequest::isStalled);
+    FrameShare share = frameShare;
+    ReadScope frameScope = share == null ? null : share.getFrameScope();
+    return isConfirmingMap
+        || getRequestsInFlight().stream().anyMatch(SubRequest::isStalled)
+        || (frameScope != null
+            && (frameScope.hasReplicaFailed || frameScope.isWaitingForAnotherNode()));
   }
 
   /** Returns whether partitions with {@code replicas} may be read from a further node. */
@@ -352,7 +417,8 @@ public final class ReadScope implements Executor {
     return deadlineNanos - nowNanos;
   }
 
-  long getSearchId() {
+  /** See {@link com.kavra.search.cluster.search.protocol.ReadRequest#searchId}. */
+  public long getSearchId() {
     return searchId;
   }
 
@@ -462,6 +528,7 @@ public final class ReadScope implements Executor {
       roundStartIndex = 0;
     }
     released.forEach(this::releaseRequest);
+    releaseShare();
   }
 
   /** Returns how many sub-requests the read has sent. */

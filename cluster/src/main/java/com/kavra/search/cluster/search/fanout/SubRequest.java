@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.util.concurrent.atomic.AtomicReference;
@@ -55,6 +56,22 @@ public final class SubRequest {
 
   public long getRequestId() {
     return requestId;
+  }
+
+  /**
+   * Returns the request through which follow-ups reach one item of this frame. No scope owns it.
+   */
+  SubRequest createItemReference(int itemIndex) {
+    return new SubRequest(
+        peer,
+        Frame.computeItemRequestId(requestId, itemIndex),
+        startNanos,
+        /* isFollowUp= */ false,
+        stallListener);
+  }
+
+  boolean hasEnded() {
+    return state.get() == State.ENDED;
   }
 
   long getStartNanos() {

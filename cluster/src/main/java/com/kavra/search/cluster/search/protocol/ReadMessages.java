@@ -28,6 +28,8 @@ public final class ReadMessages {
   /** A read of this many shards is wide: among its nodes, one is often overloaded alone. */
   public static final int MIN_WIDE_READ_SHARD_COUNT = 8;
 
+  private static final int EXPECTED_OUTCOME_BYTES = 2048;
+
   /** Encodes an array of non-negative counts. */
   public static final Codec<long[]> COUNTS_CODEC =
       Codec.of(
@@ -100,5 +102,24 @@ public final class ReadMessages {
       String name, Lane lane, Codec<Q> requestCodec, Codec<R> resultCodec) {
     return new MessageType<>(
         name, lane, ReadRequest.createCodec(requestCodec), ReadResponse.createCodec(resultCodec));
+  }
+
+  /**
+   * Returns the type that carries reads in {@link Frame}s. Its reply has an outcome for each item.
+   */
+  public static <Q, R>
+      MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> createFrameType(
+          String name, Codec<Q> requestCodec, Codec<R> resultCodec) {
+    Codec<ItemOutcome<R>> outcomeCodec = ItemOutcome.createCodec(resultCodec);
+    return createReadType(
+        name,
+        Lane.INTERACTIVE,
+        Frame.createCodec(requestCodec),
+        Codec.of(
+            (writer, outcomes) -> {
+              writer.reserveBytes(EXPECTED_OUTCOME_BYTES * outcomes.size());
+              writer.writeList(outcomes, outcomeCodec::write);
+            },
+            reader -> reader.readList(outcomeCodec::read)));
   }
 }

@@ -232,7 +232,15 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private CompletableFuture<SearchResponse> searchIndices(
       ReadScope scope, ClusterMap map, List<SearchedIndex> indices) {
     SearchContext context =
-        new SearchContext(service, scope, search, nowMillis, searchClass, trace, samplesValues);
+        new SearchContext(
+            service,
+            scope,
+            search,
+            nowMillis,
+            searchClass,
+            trace,
+            samplesValues,
+            /* hasOrdinaryPlans= */ pointInTime == null && target.findDistinctReplicas() == null);
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeResult {
   private final SearchedIndex index;
-  private final NodeReply<QueryReply> reply;
+  private NodeReply<QueryReply> reply;
   private PartialResult partialResult;
 
   /** By index of the hit. An extension only appends hits, so the indexes stay valid. */
@@ -23,6 +23,17 @@ final class NodeResult {
     this.index = index;
     this.reply = reply;
     partialResult = reply.body().result();
+    addReplyDocuments();
+  }
+
+  /** Replaces the placeholder of a deferred item by its result. */
+  void completeDeferredReply(QueryReply body) {
+    reply = reply.withBody(body, reply.timing());
+    partialResult = body.result();
+    addReplyDocuments();
+  }
+
+  private void addReplyDocuments() {
     documents.addAll(Collections.nCopies(reply.body().firstDocumentIndex(), null));
     documents.addAll(reply.body().documents());
   }

@@ -78,6 +78,16 @@ final class NodeResults {
     return race.outcome;
   }
 
+  /**
+   * Searches the partitions of {@code result} again if {@code failure} is specific to its replica,
+   * or fails with it.
+   */
+  CompletableFuture<Boolean> replaceFailedResult(NodeResult result, Throwable failure) {
+    Race race = new Race(result);
+    race.handleFollowUpFailure(failure);
+    return race.outcome;
+  }
+
   /** One follow-up, and the search that may replace its result. */
   private final class Race {
     private final NodeResult result;

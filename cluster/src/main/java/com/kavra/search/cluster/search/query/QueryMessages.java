@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.protocol.Frame;
+import com.kavra.search.cluster.search.protocol.ItemOutcome;
 import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -29,6 +31,22 @@ public final class QueryMessages {
 
   public static final MessageType<PointInTimeRequest<QueryRequest>, ReadResponse<QueryReply>>
       POINT_IN_TIME_QUERY = PointInTimeRequest.createType("point_in_time.query", QUERY);
+
+  /** The queries of several searches. Needs feature version 6. */
+  public static final MessageType<
+          ReadRequest<Frame<QueryRequest>>, ReadResponse<List<ItemOutcome<QueryReply>>>>
+      FRAME =
+          ReadMessages.createFrameType("search.frame", QueryRequest.ITEM_CODEC, QueryReply.CODEC);
+
+  /**
+   * Waits for the result of a {@linkplain ItemOutcome.Deferred deferred} item of a {@link #FRAME}.
+   * The body has no content.
+   */
+  public static final MessageType<FollowUp<Boolean>, QueryReply> DEFERRED_ITEM =
+      new MessageType<>(
+          "search.deferred_item",
+          FollowUp.createCodec(Codec.of((_, _) -> {}, _ -> true)),
+          QueryReply.CODEC);
 
   /** Only the requested parts of the response are valid. */
   public static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =

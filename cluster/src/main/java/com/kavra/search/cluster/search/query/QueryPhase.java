@@ -18,6 +18,7 @@ import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsSelection;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
@@ -36,7 +37,10 @@ import java.util.function.Supplier;
  * search's scope.
  */
 final class QueryPhase {
-  private static final Duration SHORT_LEASE = Duration.ofSeconds(2);
+  static final Duration SHORT_LEASE = Duration.ofSeconds(2);
+
+  /** A larger request would delay the other searches of its frame. */
+  private static final int MAX_FRAMED_JSON_BYTES = 16 << 10;
 
   /** One shard in this many is searched first, to find a threshold for the others. */
   private static final int FIRST_WAVE_DIVISOR = 8;
@@ -82,8 +86,16 @@ final class QueryPhase {
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     // Collapsed groups span shards, so a shard contributes more than its share of them.
     boolean hasLimits = request.aggregations().isEmpty() && request.collapse() == null;
+    boolean usesWaves =
+        areShardsLarge
+            && !context
+                .service()
+                .getDispatcher()
+                .getMap()
+                .getFeatureVersion()
+                .isAtLeast(FeatureVersion.V6);
     FetchMode fetchMode =
-        areShardsLarge || shardCount == 1
+        usesWaves || shardCount == 1
             ? FetchMode.NONE
             : selectFetchMode(
                 (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount)
@@ -92,8 +104,16 @@ final class QueryPhase {
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
             : fullLimits;
-    if (hasLimits && areShardsLarge && isThresholdWorthAWave()) {
+    if (hasLimits && usesWaves && isThresholdWorthAWave()) {
       return searchInTwoWaves(indices.getFirst(), limits.withFetchMode(selectFetchMode(hitCount)));
+    }
+    if (mayUseFrame()) {
+      SearchedIndex index = indices.getFirst();
+      return context
+          .service()
+          .getBatcher()
+          .readPartitions(
+              context.scope(), index.plan(), new FramedQuery(context, this, index, limits));
     }
     List<CompletableFuture<List<NodeResult>>> pending = new ArrayList<>(indices.size());
     for (SearchedIndex index : indices) {
@@ -110,6 +130,40 @@ final class QueryPhase {
     SearchedIndex index = lost.getIndex();
     return searchPlan(
         index, index.plan().selectCoverOf(lost.getReply()), fullLimits, ReadMessages.MAX_TIMEOUT);
+  }
+
+  /** Searches {@code index} without a frame. */
+  CompletableFuture<List<NodeResult>> searchAlone(SearchedIndex index, QueryLimits limits) {
+    return searchPlan(index, index.plan(), limits, SHORT_LEASE);
+  }
+
+  /** Returns the bodies of the sub-requests of {@code plan}. Thread-safe if {@code limits} is. */
+  ReadOperation.BodyFactory<QueryRequest> createBodyFactory(
+      SearchedIndex index, ReadPlan plan, Supplier<QueryLimits> limits, Duration lease) {
+    boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
+    CompiledSearch compiled = index.compiled();
+    int costClass = index.computeCostClass();
+    Supplier<Optional<byte[]>> compactSearch =
+        Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
+    return coversPlan ->
+        new QueryRequest(
+            index.json(),
+            context.nowMillis(),
+            compiled.getFallbackFields(),
+            index.statistics().values(),
+            context.searchClass(),
+            costClass,
+            coversPlan && isWholeSearch ? limits.get().withFetchMode(FetchMode.PAGE) : limits.get(),
+            lease.toMillis(),
+            compiled,
+            compactSearch);
+  }
+
+  private boolean mayUseFrame() {
+    return indices.size() == 1
+        && context.searchClass() == SearchClass.SIMPLE
+        && context.hasOrdinaryPlans()
+        && indices.getFirst().json().length <= MAX_FRAMED_JSON_BYTES;
   }
 
   /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */
@@ -207,30 +261,12 @@ final class QueryPhase {
     if (!lease.equals(SHORT_LEASE)) {
       context.scope().requirePromptRelease();
     }
-    boolean isWholeSearch = indices.size() == 1 && plan.equals(index.plan());
-    CompiledSearch compiled = index.compiled();
-    int costClass = index.computeCostClass();
-    Supplier<Optional<byte[]>> compactSearch =
-        Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
     return new ReadOperation<>(
         QueryMessages.QUERY,
         QueryMessages.POINT_IN_TIME_QUERY,
         index.computeAffinityKey(),
         QueryReply::estimateMemoryBytes,
-        coversPlan ->
-            new QueryRequest(
-                index.json(),
-                context.nowMillis(),
-                compiled.getFallbackFields(),
-                index.statistics().values(),
-                context.searchClass(),
-                costClass,
-                coversPlan && isWholeSearch
-                    ? limits.get().withFetchMode(FetchMode.PAGE)
-                    : limits.get(),
-                lease.toMillis(),
-                compiled,
-                compactSearch));
+        createBodyFactory(index, plan, limits, lease));
   }
 
   private List<NodeResult> createResults(SearchedIndex index, List<NodeReply<QueryReply>> replies) {

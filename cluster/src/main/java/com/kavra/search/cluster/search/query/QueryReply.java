@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.query;
 
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.model.codec.Codec;
 import java.util.List;
 
@@ -44,6 +45,13 @@ public record QueryReply(
                   reader.readList(ShardProgress.CODEC::read),
                   reader.readVarInt(),
                   DOCUMENTS_CODEC.read(reader)));
+
+  /** Returns the reply that stands for an item of a frame until its result is known. */
+  static QueryReply createPlaceholder(long executionId) {
+    QueryResult empty =
+        new QueryResult(0, /* isHitCountExact= */ false, Float.NaN, List.of(), List.of());
+    return new QueryReply(executionId, new PartialResult(empty, null), List.of(), 0, List.of());
+  }
 
   long estimateMemoryBytes() {
     return result.result().estimateMemoryBytes() + sumMemoryBytes(documents);

@@ -15,12 +15,14 @@ import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The query phase of a search, for one node.
  *
+ * @param json may be empty in an item of a frame, if there is a {@code compactSearch}
  * @param nowMillis the coordinator's time, which fixes the meaning of {@code now} in date ranges
  * @param statistics the cluster-wide value of each of the search's statistics keys (I7)
  * @param costClass see {@link SearchedIndex#computeCostClass}
@@ -41,34 +43,49 @@ public record QueryRequest(
     Supplier<Optional<byte[]>> compactSearch) {
 
   private static final SearchClass[] SEARCH_CLASSES = SearchClass.values();
+  private static final byte[] NO_JSON = new byte[0];
+  private static final int JSON_SAMPLING_PERIOD = 8;
 
-  static final Codec<QueryRequest> CODEC =
-      Codec.of(
-          (writer, request) -> {
-            writer.writeByteArray(request.json).writeLong(request.nowMillis);
-            FallbackFields.CODEC.write(writer, request.fallbackFields);
-            ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
-            QueryLimits.CODEC.write(
-                writer.writeEnum(request.searchClass).writeVarInt(request.costClass),
-                request.limits);
-            writer
-                .writeVarLong(request.leaseMillis)
-                .writeNullable(
-                    request.compactSearch.get().orElse(null), BinaryWriter::writeByteArray);
-          },
-          reader ->
-              new QueryRequest(
-                  reader.readByteArray(),
-                  reader.readLong(),
-                  FallbackFields.CODEC.read(reader),
-                  ReadMessages.COUNTS_CODEC.read(reader),
-                  reader.readEnum(SEARCH_CLASSES),
-                  reader.readVarInt(),
-                  QueryLimits.CODEC.read(reader),
-                  reader.readVarLong(),
-                  null,
-                  Suppliers.ofInstance(
-                      Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
+  static final Codec<QueryRequest> CODEC = createCodec(request -> request.json);
+
+  /**
+   * Omits the JSON of a search that has a compact form, except in a sample for {@link
+   * SearchReplay}.
+   */
+  static final Codec<QueryRequest> ITEM_CODEC =
+      createCodec(
+          request ->
+              request.compactSearch.get().isEmpty() || request.nowMillis % JSON_SAMPLING_PERIOD == 0
+                  ? request.json
+                  : NO_JSON);
+
+  private static Codec<QueryRequest> createCodec(Function<QueryRequest, byte[]> jsonSelector) {
+    return Codec.of(
+        (writer, request) -> {
+          writer.writeByteArray(jsonSelector.apply(request)).writeLong(request.nowMillis);
+          FallbackFields.CODEC.write(writer, request.fallbackFields);
+          ReadMessages.COUNTS_CODEC.write(writer, request.statistics);
+          QueryLimits.CODEC.write(
+              writer.writeEnum(request.searchClass).writeVarInt(request.costClass), request.limits);
+          writer
+              .writeVarLong(request.leaseMillis)
+              .writeNullable(
+                  request.compactSearch.get().orElse(null), BinaryWriter::writeByteArray);
+        },
+        reader ->
+            new QueryRequest(
+                reader.readByteArray(),
+                reader.readLong(),
+                FallbackFields.CODEC.read(reader),
+                ReadMessages.COUNTS_CODEC.read(reader),
+                reader.readEnum(SEARCH_CLASSES),
+                reader.readVarInt(),
+                QueryLimits.CODEC.read(reader),
+                reader.readVarLong(),
+                null,
+                Suppliers.ofInstance(
+                    Optional.ofNullable(reader.readNullable(input -> input.readByteArray())))));
+  }
 
   /**
    * Returns the request of the {@link GroupSearch} for {@code groups}, with the statistics of this
@@ -115,5 +132,10 @@ public record QueryRequest(
         lease.toMillis(),
         /* compiled= */ null,
         compiled == null ? compactSearch : Optional::empty);
+  }
+
+  /** See {@link SearchShape}. Needs the JSON. */
+  int computeShape() {
+    return SearchShape.computeShape(json, costClass, statistics.length);
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.query;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.cluster.search.fanout.FrameBatcher;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
@@ -38,6 +39,7 @@ public final class QueryService {
   private final SlowLog slowLog;
   private final PointInTimeService pointsInTime;
   private final SearchCompiler compiler;
+  private final FrameBatcher<QueryRequest, QueryReply> batcher;
   private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
   private final QueryMetrics expensiveMetrics = new QueryMetrics();
@@ -52,6 +54,13 @@ public final class QueryService {
     this.server = server;
     this.statistics = statistics;
     compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
+    batcher =
+        new FrameBatcher<>(
+            dispatcher,
+            environment.executor(),
+            QueryMessages.FRAME,
+            environment.waves().forcesFrames());
+    environment.mapSource().addListener(batcher::retainIndices);
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
@@ -65,6 +74,14 @@ public final class QueryService {
     QueryHandler handler = new QueryHandler(/* recordsSearches= */ true);
     server.register(QueryMessages.QUERY, handler);
     server.registerPrepared(QueryMessages.PREPARED_QUERY, handler);
+    server.registerFrame(QueryMessages.FRAME, handler, QueryReply::estimateMemoryBytes);
+    environment
+        .transport()
+        .register(
+            QueryMessages.DEFERRED_ITEM,
+            (sender, followUp) ->
+                server.awaitDeferredItem(
+                    sender, followUp.queryRequestId(), followUp.executionId(), QueryReply.class));
     registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
     registerFollowUp(QueryMessages.AGGREGATE, NodeSearch::aggregateTerms);
     registerFollowUp(QueryMessages.FETCH, NodeSearch::fetchDocuments);
@@ -157,6 +174,10 @@ public final class QueryService {
     return statistics;
   }
 
+  FrameBatcher<QueryRequest, QueryReply> getBatcher() {
+    return batcher;
+  }
+
   SearchCompiler getCompiler() {
     return compiler;
   }
@@ -221,8 +242,7 @@ public final class QueryService {
 
     @Override
     public int computeShape(QueryRequest request) {
-      return SearchShape.computeShape(
-          request.json(), request.costClass(), request.statistics().length);
+      return request.computeShape();
     }
   }
 }

@@ -5,7 +5,11 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 
-/** What the phases of one search share on its coordinator. */
+/**
+ * What the phases of one search share on its coordinator.
+ *
+ * @param hasOrdinaryPlans whether the search reads the latest state from any replica
+ */
 record SearchContext(
     QueryService service,
     ReadScope scope,
@@ -13,7 +17,8 @@ record SearchContext(
     long nowMillis,
     SearchClass searchClass,
     TraceRecorder trace,
-    boolean samplesValues) {
+    boolean samplesValues,
+    boolean hasOrdinaryPlans) {
   SearchRequest getRequest() {
     return search.request();
   }

@@ -191,7 +191,8 @@ public final class SearchReplay {
     int newestPosition = recordedCount - 1;
     List<SearchSample.Search> sampled = new ArrayList<>();
     long spanMillis = 1;
-    for (int i = 0; i < Math.min(maxCount, CAPACITY); i++) {
+    int recentCount = 0;
+    for (int i = 0; i < CAPACITY && sampled.size() < maxCount; i++) {
       RecordedSearch search = searches.get(Math.floorMod(newestPosition - i, CAPACITY));
       if (search == null || nowMillis - search.request().nowMillis() > MAX_SAMPLE_AGE_MILLIS) {
         spanMillis = MAX_SAMPLE_AGE_MILLIS;
@@ -199,7 +200,9 @@ public final class SearchReplay {
       }
       spanMillis = Math.max(spanMillis, nowMillis - search.request().nowMillis());
       IndexMetadata index = map.findIndex(search.indexId());
-      if (index != null) {
+      recentCount += index == null ? 0 : 1;
+      // Most items of a frame come without their JSON.
+      if (index != null && search.request().json().length > 0) {
         BinaryWriter writer = new BinaryWriter();
         QueryRequest.CODEC.write(writer, search.request());
         sampled.add(
@@ -207,7 +210,7 @@ public final class SearchReplay {
                 index.name(), search.request().json(), search.schemaEpoch(), writer.toByteArray()));
       }
     }
-    return new SearchSample(sampled, 1000.0 * sampled.size() / spanMillis);
+    return new SearchSample(sampled, 1000.0 * recentCount / spanMillis);
   }
 
   /** {@code ownedCount} is the number of partitions that the target serves already. */

@@ -37,6 +37,12 @@ final class TraceRecorder {
     phaseStartNanos = nowNanos;
   }
 
+  /** Moves {@code waitNanos} of the current phase to {@link SearchTrace.Phase#BATCHING}. */
+  synchronized void recordBatchingWait(long waitNanos) {
+    phaseNanos[SearchTrace.Phase.BATCHING.ordinal()] += waitNanos;
+    phaseStartNanos += waitNanos;
+  }
+
   synchronized void recordReply(NodeReply<?> reply) {
     if (keepsAllReplies || replies.isEmpty()) {
       replies.add(reply);

@@ -1,6 +1,8 @@
 package com.kavra.search.cluster.search.serving;
 
+import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.ReadTiming;
+import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.IndexId;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +49,13 @@ public final class ActiveRead {
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
 
   /** Filled once, by the thread that passed the barriers and before any task is submitted. */
-  private final List<ShardView> views = new ArrayList<>(1);
+  private final List<ShardView> views;
+
+  /** The read that owns the snapshots, if this one is an item of a frame. */
+  private final @Nullable ActiveRead frame;
+
+  private volatile List<ActiveRead> items = List.of();
+  private volatile @Nullable CompletableFuture<?> itemResult;
 
   private volatile boolean coverComplete;
   private volatile long barrierNanos;
@@ -85,6 +94,40 @@ public final class ActiveRead {
     this.hasLocalCoordinator = hasLocalCoordinator;
     this.deadlineNanos = arrivalNanos + timeoutNanos;
     this.expiryNanos = deadlineNanos;
+    views = new ArrayList<>(1);
+    frame = null;
+  }
+
+  /** Creates an item that holds one reference of {@code frame}. */
+  private ActiveRead(ActiveRead frame, Frame.Item<?> item) {
+    this.frame = frame;
+    traits =
+        new TaskTraits(
+            combineShape(item.shape(), frame.indexId),
+            frame.traits.toleratesQueueing(),
+            /* precedesQuery= */ false);
+    clock = frame.clock;
+    arrivalNanos = frame.arrivalNanos;
+    scheduler = frame.scheduler;
+    workerProgress = frame.workerProgress;
+    searchId = item.searchId();
+    indexId = frame.indexId;
+    memoryAccount = scheduler.getMemoryBudget().openAccount();
+    memoryAccount.joinGroup(searchId);
+    hasLocalCoordinator = frame.hasLocalCoordinator;
+    deadlineNanos = frame.deadlineNanos;
+    expiryNanos = deadlineNanos;
+    views = frame.views;
+    coverComplete = frame.coverComplete;
+    barrierNanos = frame.barrierNanos;
+  }
+
+  /**
+   * Returns the shape of the tasks of a search of {@code indexId} whose handler has computed {@code
+   * bodyShape}.
+   */
+  static int combineShape(int bodyShape, IndexId indexId) {
+    return 31 * bodyShape + indexId.hashCode();
   }
 
   public IndexId getIndexId() {
@@ -165,6 +208,39 @@ public final class ActiveRead {
     return searchId;
   }
 
+  /**
+   * Returns a read on this one's snapshots for each of {@code frameItems}. They close with it. Call
+   * it once, in a phase.
+   */
+  List<ActiveRead> openItems(List<? extends Frame.Item<?>> frameItems) {
+    referenceCount.addAndGet(frameItems.size());
+    List<ActiveRead> opened = new ArrayList<>(frameItems.size());
+    for (Frame.Item<?> item : frameItems) {
+      opened.add(new ActiveRead(this, item));
+    }
+    items = opened;
+    if (closed.get()) {
+      opened.forEach(ActiveRead::close);
+    }
+    return opened;
+  }
+
+  /** Returns the items of this read, or none if it is no frame or has not passed its barriers. */
+  List<ActiveRead> getItems() {
+    return items;
+  }
+
+  /** Returns the future that the caller completes with the result of this item. */
+  <R> CompletableFuture<R> createItemResult() {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    itemResult = result;
+    return result;
+  }
+
+  @Nullable CompletableFuture<?> findItemResult() {
+    return itemResult;
+  }
+
   void addView(ShardView view) {
     views.add(view);
   }
@@ -205,24 +281,66 @@ public final class ActiveRead {
     expiryNanos = newExpiryNanos - deadlineNanos < 0 ? newExpiryNanos : deadlineNanos;
   }
 
+  /** A frame does not expire before its items. */
   boolean isExpired(long nowNanos) {
+    for (ActiveRead item : items) {
+      if (!item.closed.get() && !item.isExpired(nowNanos)) {
+        return false;
+      }
+    }
     return nowNanos - expiryNanos >= 0;
   }
 
+  /** Keeps the snapshots of this read until the future of {@code phase} has completed. */
+  <T> CompletableFuture<T> runPhase(Supplier<CompletableFuture<T>> phase) {
+    if (!tryRetain()) {
+      return CompletableFuture.failedFuture(createClosedException());
+    }
+    CompletableFuture<T> result;
+    try {
+      result = phase.get();
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    return result.handle(
+        (value, failure) -> {
+          release();
+          if (failure != null) {
+            throw translateFailure(KavraException.unwrap(failure));
+          }
+          return value;
+        });
+  }
+
+  /**
+   * Makes a failure that only this replica's files cause retryable on another replica. The JVM
+   * reports an unreadable page of a mapped file as an {@link InternalError}.
+   */
+  private static RuntimeException translateFailure(Throwable failure) {
+    return failure instanceof DamagedFileException || failure instanceof InternalError
+        ? new KavraException(ErrorType.UNAVAILABLE, "a file of the replica is damaged", failure)
+        : new CompletionException(failure);
+  }
+
   /** Adds a reference for a phase. Returns false if the snapshots may have been released. */
-  boolean tryRetain() {
+  private boolean tryRetain() {
     return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
-  void release() {
+  private void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      views.forEach(view -> view.snapshot().release());
+      if (frame == null) {
+        views.forEach(view -> view.snapshot().release());
+      } else {
+        frame.release();
+      }
       memoryAccount.close();
     }
   }
 
   void close() {
     if (closed.compareAndSet(false, true)) {
+      items.forEach(ActiveRead::close);
       release();
     }
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.serving;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 
 /** Computes one kind of result over the snapshots of a read. Must not block. */
 @FunctionalInterface
@@ -14,6 +15,21 @@ public interface ReadHandler<Q, R> {
   /** Returns whether the read is refused while the node has too many simple searches. */
   default boolean isSheddable(Q body) {
     return true;
+  }
+
+  /**
+   * Returns whether to refuse the read.
+   *
+   * @param isShapeRefused counts the arrival of one search of a {@linkplain #computeShape shape},
+   *     and returns whether the node sheds it
+   */
+  default boolean shouldRefuse(Q body, IntPredicate isShapeRefused) {
+    return isSheddable(body) && isShapeRefused.test(computeShape(body));
+  }
+
+  /** Returns the number of searches that {@code body} carries. */
+  default int countSearches(Q body) {
+    return 1;
   }
 
   /** See {@link com.kavra.search.scheduler.SearchTask#precedesQuery}. */

@@ -1,8 +1,8 @@
 package com.kavra.search.cluster.search.serving;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.protocol.Frame;
+import com.kavra.search.cluster.search.protocol.ItemOutcome;
 import com.kavra.search.cluster.search.protocol.PartitionCoverage;
 import com.kavra.search.cluster.search.protocol.PointInTimeRequest;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
@@ -14,11 +14,10 @@ import com.kavra.search.cluster.search.protocol.ReadTiming;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.cluster.shard.state.ShardSnapshot;
-import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.scheduler.Scheduler;
@@ -28,17 +27,11 @@ import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadServer {
   private static final int MAX_READ_COUNT = 131_072;
-  private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
 
   /** Between the queue's target delay and the wait after which an overloaded node drops a task. */
   private static final Duration MAX_LATER_ROUND_QUEUE_DELAY = Duration.ofMillis(35);
@@ -64,15 +56,9 @@ public final class ReadServer {
   private final BarrierTracker barrierTracker = new BarrierTracker();
   private final CoverResolver coverResolver = new CoverResolver();
   private final WorkerProgress workerProgress = new WorkerProgress();
-  private final Map<ReadKey, ActiveRead> reads = new ConcurrentHashMap<>();
-
-  /** The {@link ReadRequest#searchId} of each of {@link #reads}. */
-  private final Multiset<Long> openSearchIds = ConcurrentHashMultiset.create();
-
-  private final AtomicBoolean sweepScheduled = new AtomicBoolean();
+  private final ReadTable reads;
+  private final SlowItemMonitor slowItemMonitor;
   private volatile int servingPercent = 100;
-
-  private record ReadKey(NodeId coordinator, long requestId) {}
 
   /** A replica that has passed its barrier, or else the reason why there is none. */
   private record BarrierOutcome(@Nullable ReadableReplica replica, String failure) {}
@@ -88,10 +74,12 @@ public final class ReadServer {
     this.scheduler = scheduler;
     this.mapSource = mapSource;
     this.replicas = replicas;
+    reads = new ReadTable(executor, scheduler);
+    slowItemMonitor = new SlowItemMonitor(executor);
     transport.register(ReadMessages.PROBE, this::handleProbe);
     transport.register(
         ReadMessages.SERVING_PERCENT, (_, _) -> CompletableFuture.completedFuture(servingPercent));
-    transport.registerOneWay(ReadMessages.RELEASE, this::releaseReads);
+    transport.registerOneWay(ReadMessages.RELEASE, reads::releaseReads);
     transport.registerOneWay(ReadMessages.START_BARRIER, this::startBarrier);
   }
 
@@ -111,6 +99,53 @@ public final class ReadServer {
             handleLatestRead(sender, prepared.planningId(), prepared.request(), handler));
   }
 
+  /**
+   * Serves each item of the frames of {@code type} with {@code itemHandler}.
+   *
+   * @param memoryEstimator returns the size of an item's result
+   */
+  public <Q, R> void registerFrame(
+      MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
+      ReadHandler<Q, R> itemHandler,
+      ToLongFunction<R> memoryEstimator) {
+    FrameExecution.Context<Q, R> context =
+        new FrameExecution.Context<>(
+            itemHandler, memoryEstimator, scheduler::shouldShedLoad, slowItemMonitor, executor);
+    transport.register(
+        type,
+        (sender, request) ->
+            handleLatestRead(
+                sender,
+                request.requestId(),
+                request,
+                new FrameExecution<>(context, request.body())));
+  }
+
+  /**
+   * Completes with the result of a {@linkplain ItemOutcome.Deferred deferred} item. Fails with a
+   * 503 if its lease has expired.
+   */
+  public <R> CompletableFuture<R> awaitDeferredItem(
+      NodeId coordinator, long requestId, long executionId, Class<R> resultType) {
+    ActiveRead read = reads.findRead(coordinator, requestId);
+    CompletableFuture<?> result = read == null ? null : read.findItemResult();
+    if (read == null || result == null || read.getArrivalNanos() != executionId) {
+      return CompletableFuture.failedFuture(ActiveRead.createClosedException());
+    }
+    read.setExpiryNanos(executor.getMonotonicNanos() + ReadMessages.MAX_TIMEOUT.toNanos());
+    return result
+        .whenComplete(
+            (_, failure) -> {
+              ActiveRead.Pin pin = read.getPin();
+              if (failure == null && pin != null) {
+                read.setExpiryNanos(executor.getMonotonicNanos() + pin.lease().toNanos());
+              } else {
+                read.close();
+              }
+            })
+        .thenApply(resultType::cast);
+  }
+
   /** Like {@link #register}, for reads of the snapshots that {@code source} keeps. */
   public <Q, R> void registerPointInTime(
       MessageType<PointInTimeRequest<Q>, ReadResponse<R>> type,
@@ -123,7 +158,7 @@ public final class ReadServer {
                 sender,
                 message.request(),
                 handler,
-                read -> runPhase(read, () -> servePointInTime(read, message, source, handler))));
+                read -> read.runPhase(() -> servePointInTime(read, message, source, handler))));
   }
 
   /**
@@ -135,13 +170,13 @@ public final class ReadServer {
       long requestId,
       Class<C> contextType,
       Function<C, CompletableFuture<R>> phase) {
-    ActiveRead read = reads.get(new ReadKey(coordinator, requestId));
+    ActiveRead read = reads.findRead(coordinator, requestId);
     ActiveRead.Pin pin = read == null ? null : read.getPin();
     if (read == null || pin == null) {
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
     }
     read.setExpiryNanos(executor.getMonotonicNanos() + ReadMessages.MAX_TIMEOUT.toNanos());
-    return runPhase(read, () -> phase.apply(contextType.cast(pin.context())))
+    return read.runPhase(() -> phase.apply(contextType.cast(pin.context())))
         .whenComplete(
             (_, _) -> read.setExpiryNanos(executor.getMonotonicNanos() + pin.lease().toNanos()));
   }
@@ -178,7 +213,7 @@ public final class ReadServer {
 
   /** Returns the number of reads that are in progress or have pinned snapshots. */
   public int getOpenReadCount() {
-    return reads.size();
+    return reads.getSize();
   }
 
   private <Q, R> CompletableFuture<ReadResponse<R>> handleLatestRead(
@@ -193,12 +228,13 @@ public final class ReadServer {
           for (ShardTarget target : request.targets()) {
             barriers.add(passBarrier(target, sender, planningId, request.requestId()));
           }
-          scheduler.addPendingTasks(barriers.size());
+          int taskCount = barriers.size() * handler.countSearches(request.body());
+          scheduler.addPendingTasks(taskCount);
           return Futures.collectAll(barriers)
               .thenCompose(
                   outcomes -> {
-                    scheduler.addPendingTasks(-barriers.size());
-                    return runPhase(read, () -> serveRead(read, request, outcomes, handler));
+                    scheduler.addPendingTasks(-taskCount);
+                    return read.runPhase(() -> serveRead(read, request, outcomes, handler));
                   });
         });
   }
@@ -224,19 +260,20 @@ public final class ReadServer {
       ReadRequest<Q> request,
       ReadHandler<Q, R> handler,
       Function<ActiveRead, CompletableFuture<ReadResponse<R>>> starter) {
-    releaseReads(sender, request.releasedIds());
+    reads.releaseReads(sender, request.releasedIds());
     if (areWorkersStalled()) {
       return failAsStalled();
     }
     // A search sends one request for each index, and its earlier ones may have filled the queue.
-    boolean isSheddable =
-        handler.isSheddable(request.body()) && !openSearchIds.contains(request.searchId());
-    int shape = 31 * handler.computeShape(request.body()) + request.indexId().hashCode();
-    if (reads.size() >= MAX_READ_COUNT
-        || (isSheddable
-            && scheduler.shouldShedLoad(shape)
-            && mayReject(request.toleratesQueueing())
-            && !toleratesLaterRound(request))) {
+    IndexId indexId = request.indexId();
+    if (reads.getSize() >= MAX_READ_COUNT
+        || (!reads.hasSearch(request.searchId())
+            && handler.shouldRefuse(
+                request.body(),
+                shape ->
+                    scheduler.shouldShedLoad(ActiveRead.combineShape(shape, indexId))
+                        && mayReject(request.toleratesQueueing())
+                        && !toleratesLaterRound(request)))) {
       return CompletableFuture.completedFuture(createRefusal());
     }
     ActiveRead read =
@@ -247,21 +284,20 @@ public final class ReadServer {
             request.searchId(),
             /* hasLocalCoordinator= */ sender.equals(transport.getLocalNodeId()),
             request.indexId(),
-            new ActiveRead.TaskTraits(shape, request.toleratesQueueing(), handler.precedesQuery()),
+            new ActiveRead.TaskTraits(
+                ActiveRead.combineShape(handler.computeShape(request.body()), indexId),
+                request.toleratesQueueing(),
+                handler.precedesQuery()),
             TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()));
-    ReadKey key = new ReadKey(sender, request.requestId());
-    openSearchIds.add(request.searchId());
-    if (reads.putIfAbsent(key, read) != null) {
-      openSearchIds.remove(request.searchId());
+    if (!reads.tryAddRead(sender, request.requestId(), read)) {
       return CompletableFuture.failedFuture(ActiveRead.createClosedException());
     }
-    scheduleSweep();
     return starter
         .apply(read)
         .whenComplete(
             (response, _) -> {
               if (response == null || !response.pinned()) {
-                closeRead(key);
+                reads.closeRead(sender, request.requestId());
               }
             });
   }
@@ -389,7 +425,7 @@ public final class ReadServer {
   }
 
   private <R> ReadResponse<R> createRefusal() {
-    return reads.size() >= MAX_READ_COUNT || scheduler.shouldShedLoad()
+    return reads.getSize() >= MAX_READ_COUNT || scheduler.shouldShedLoad()
         ? createEmptyResponse(Status.OVERLOADED, List.of())
         : new ReadResponse<>(
             Status.OVERLOADED,
@@ -412,45 +448,13 @@ public final class ReadServer {
         null);
   }
 
-  /** Keeps the snapshots of {@code read} until the future of {@code phase} has completed. */
-  private static <T> CompletableFuture<T> runPhase(
-      ActiveRead read, Supplier<CompletableFuture<T>> phase) {
-    if (!read.tryRetain()) {
-      return CompletableFuture.failedFuture(ActiveRead.createClosedException());
-    }
-    CompletableFuture<T> result;
-    try {
-      result = phase.get();
-    } catch (RuntimeException e) {
-      result = CompletableFuture.failedFuture(e);
-    }
-    return result.handle(
-        (value, failure) -> {
-          read.release();
-          if (failure != null) {
-            throw translateFailure(KavraException.unwrap(failure));
-          }
-          return value;
-        });
-  }
-
-  /**
-   * Makes a failure that only this replica's files cause retryable on another replica. The JVM
-   * reports an unreadable page of a mapped file as an {@link InternalError}.
-   */
-  private static RuntimeException translateFailure(Throwable failure) {
-    return failure instanceof DamagedFileException || failure instanceof InternalError
-        ? new KavraException(ErrorType.UNAVAILABLE, "a file of the replica is damaged", failure)
-        : new CompletionException(failure);
-  }
-
   private CompletableFuture<List<Long>> handleProbe(NodeId sender, List<Long> requestIds) {
     if (areWorkersStalled()) {
       return failAsStalled();
     }
     List<Long> waitingIds = new ArrayList<>();
     for (Long requestId : requestIds) {
-      ActiveRead read = reads.get(new ReadKey(sender, requestId));
+      ActiveRead read = reads.findRead(sender, requestId);
       if (read == null || !read.isWorking()) {
         waitingIds.add(requestId);
       }
@@ -466,70 +470,5 @@ public final class ReadServer {
     return CompletableFuture.failedFuture(
         ErrorType.UNAVAILABLE.createException(
             "the search workers of node %s have stalled", transport.getLocalNodeId()));
-  }
-
-  private void releaseReads(NodeId sender, List<Long> requestIds) {
-    for (long requestId : requestIds) {
-      closeRead(new ReadKey(sender, requestId));
-    }
-  }
-
-  private void closeRead(ReadKey key) {
-    ActiveRead read = reads.remove(key);
-    if (read != null) {
-      openSearchIds.remove(read.getSearchId());
-      read.close();
-    }
-  }
-
-  private void scheduleSweep() {
-    if (!sweepScheduled.get() && sweepScheduled.compareAndSet(false, true)) {
-      executor.schedule(SWEEP_INTERVAL, this::closeExpiredReads);
-    }
-  }
-
-  /** Ends the reads whose coordinator has died, or never came back for its pinned snapshots. */
-  private void closeExpiredReads() {
-    sweepScheduled.set(false);
-    long nowNanos = executor.getMonotonicNanos();
-    reads.forEach(
-        (key, read) -> {
-          if (read.isExpired(nowNanos)) {
-            closeRead(key);
-          }
-        });
-    closeReadsOverUndoLimit();
-    if (!reads.isEmpty()) {
-      scheduleSweep();
-    }
-  }
-
-  /**
-   * A shard keeps every value that was overwritten since its oldest open snapshot. The reads of a
-   * node may hold as much of those as one request may reserve. Coordinators repeat the reads that
-   * end here.
-   */
-  private void closeReadsOverUndoLimit() {
-    record Holder(ReadKey key, ShardId shardId, long undoBytes) {}
-    List<Holder> holders = new ArrayList<>();
-    reads.forEach(
-        (key, read) -> {
-          for (ShardView view : read.getFinishedViews()) {
-            long undoBytes = view.snapshot().engine().getUndoBytes();
-            if (undoBytes > 0) {
-              holders.add(new Holder(key, view.shardId(), undoBytes));
-            }
-          }
-        });
-    holders.sort(Comparator.comparingLong(Holder::undoBytes));
-    Map<ShardId, Long> bytesByShard = new HashMap<>();
-    long totalBytes = 0;
-    for (Holder holder : holders) {
-      totalBytes += holder.undoBytes - bytesByShard.getOrDefault(holder.shardId, 0L);
-      bytesByShard.put(holder.shardId, holder.undoBytes);
-      if (totalBytes > scheduler.getMemoryBudget().getMaxRequestBytes()) {
-        closeRead(holder.key);
-      }
-    }
   }
 }

@@ -15,6 +15,8 @@ import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.search.SearchRequest;
+import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +45,10 @@ final class FakeSearcher implements SnapshotSearcher {
       new StatisticsKey(StatisticsKey.Kind.TOKEN_COUNT, "title", "");
 
   IntPredicate isCached = _ -> true;
+
+  /** Returns the time slices that a search takes on one shard, or throws its failure. */
+  ToIntFunction<SearchRequest> sliceCountFunction = _ -> 1;
+
   int diskReadCount;
   long tokenCount;
   int statisticsScanCount;
@@ -88,14 +95,14 @@ final class FakeSearcher implements SnapshotSearcher {
                         || ResultMerger.compareHits(List.of(), hit, scope.threshold()) <= 0)
             .limit(scope.hitLimit())
             .toList();
-    return ResumableTask.fromStep(
-        () ->
-            new QueryResult(
-                Math.min(matches.size(), scope.hitCountLimit() + 1L),
-                matches.size() <= scope.hitCountLimit(),
-                Float.NaN,
-                hits,
-                List.of()));
+    return createSlicedTask(
+        sliceCountFunction.applyAsInt(search.getRequest()),
+        new QueryResult(
+            Math.min(matches.size(), scope.hitCountLimit() + 1L),
+            matches.size() <= scope.hitCountLimit(),
+            Float.NaN,
+            hits,
+            List.of()));
   }
 
   @Override
@@ -154,5 +161,21 @@ final class FakeSearcher implements SnapshotSearcher {
       List<RankedHit> hits,
       List<FetchedDocument> documents) {
     throw new UnsupportedOperationException("no test uses [explain]");
+  }
+
+  private static <T> ResumableTask<T> createSlicedTask(int sliceCount, T result) {
+    return new ResumableTask<>() {
+      private int remainingSliceCount = sliceCount;
+
+      @Override
+      public boolean run(TimeSlice slice) {
+        return --remainingSliceCount == 0;
+      }
+
+      @Override
+      public T getResult() {
+        return result;
+      }
+    };
   }
 }

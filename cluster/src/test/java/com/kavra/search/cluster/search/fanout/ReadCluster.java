@@ -210,4 +210,10 @@ final class ReadCluster {
   int countOpenSnapshots() {
     return shards.stream().mapToInt(shard -> shard.openSnapshotCount).sum();
   }
+
+  /** Sets the feature version in the map of every node. */
+  void setFeatureVersion(FeatureVersion version) {
+    changeMap(new MapChange.SetFeatureVersion(version, version));
+    nodes.forEach(ReadNode::refreshMap);
+  }
 }

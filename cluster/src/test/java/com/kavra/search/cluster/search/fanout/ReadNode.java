@@ -38,6 +38,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** One simulated node that coordinates and serves reads of {@link FakeShard}s. */
 final class ReadNode implements ClusterMapSource, Scheduler {
@@ -68,7 +69,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
   boolean receivesMapConfirmations = true;
+  IntPredicate isShapeRefused = _ -> false;
   int sliceCount;
+  int barrierCount;
   int pendingTaskCount;
   final Set<Integer> taskShapes = new HashSet<>();
   final Set<Object> searchKeys = new HashSet<>();
@@ -160,6 +163,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     return new ReadableReplica() {
       @Override
       public CompletableFuture<Void> awaitReadBarrier() {
+        barrierCount++;
         CompletableFuture<Void> barrier = new CompletableFuture<>();
         executor.schedule(barrierDelay, () -> barrier.complete(null));
         return barrier;
@@ -217,7 +221,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public boolean shouldShedLoad(int shape) {
-    return overloaded || refusesOneCost;
+    return overloaded || refusesOneCost || isShapeRefused.test(shape);
   }
 
   @Override

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TotalHits;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -96,6 +97,7 @@ class SearchPhasesTest {
 
   @Test
   void asksLargeShardsForFewHitsAboveAThreshold() {
+    cluster.setFeatureVersion(FeatureVersion.V5);
     setShardSize(LARGE_SHARD);
 
     cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
@@ -109,6 +111,7 @@ class SearchPhasesTest {
 
   @Test
   void searchesThirteenLargeShardsInTwoWaves() {
+    cluster.setFeatureVersion(FeatureVersion.V5);
     for (int slot = 0; slot < SHARD_COUNT - 13; slot++) {
       FakeShard target = cluster.findOwner(new PartitionId(1, slot));
       cluster.startMove(new PartitionId(0, slot), target).forEach(Runnable::run);

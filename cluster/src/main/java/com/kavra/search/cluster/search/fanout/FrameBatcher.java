@@ -1,0 +1,210 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.Frame;
+import com.kavra.search.cluster.search.protocol.ItemOutcome;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.transport.MessageType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Gathers the concurrent reads of each index into {@link Frame}s. Thread-safe.
+ *
+ * <p>A read of an idle index is sent at once, and alone. Reads that arrive while the previous frame
+ * or read is in flight wait for its end, and for at most {@link #MAX_TICK_NANOS} from its start. So
+ * frames grow with the load and with the round trip. See journal/frames.md.
+ */
+public final class FrameBatcher<Q, R> {
+  private static final long MAX_TICK_NANOS = Duration.ofMillis(8).toNanos();
+
+  /**
+   * A frame costs a message for each shard, so those of a busy index are at least this far apart.
+   */
+  private static final long MIN_TICK_NANOS_PER_SHARD = 300_000;
+
+  private static final long FORCED_TICK_NANOS = Duration.ofMillis(2).toNanos();
+
+  private final ReadDispatcher dispatcher;
+  private final SerialExecutor executor;
+  private final MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type;
+  private final boolean forcesFrames;
+  private final Map<IndexId, IndexQueue> queues = new ConcurrentHashMap<>();
+
+  /** One read that may become an item of a frame. Its methods are called in the read's scope. */
+  public interface Candidate<Q, R, T> {
+    /** Returns the read's item. May be called on any thread. */
+    Frame.Item<Q> createItem(boolean coversPlan);
+
+    /** Runs the read without a frame. */
+    CompletableFuture<T> readAlone();
+
+    /**
+     * Continues the read with the replies to its frame, which cover the plan exactly once (I6).
+     *
+     * @param waitNanos how long the read waited before the frame was sent
+     */
+    CompletableFuture<T> continueRead(List<NodeReply<ItemOutcome<R>>> replies, long waitNanos);
+  }
+
+  /**
+   * @param forcesFrames whether every read waits for a tick and travels in a frame, for tests
+   */
+  public FrameBatcher(
+      ReadDispatcher dispatcher,
+      SerialExecutor executor,
+      MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
+      boolean forcesFrames) {
+    this.dispatcher = dispatcher;
+    this.executor = executor;
+    this.type = type;
+    this.forcesFrames = forcesFrames;
+  }
+
+  /**
+   * Reads the partitions of {@code plan}, which is one of {@link ReadDispatcher#getPlan}. Must be
+   * called from a task of {@code scope}, at most once in each attempt of the read.
+   */
+  public <T> CompletableFuture<T> readPartitions(
+      ReadScope scope, ReadPlan plan, Candidate<Q, R, T> candidate) {
+    if (!isWorthAFrame(plan)) {
+      return candidate.readAlone();
+    }
+    FrameMember<Q, R, T> member = new FrameMember<>(scope, candidate, executor.getMonotonicNanos());
+    queues.computeIfAbsent(plan.index().id(), _ -> new IndexQueue()).addMember(plan, member);
+    return member.getResult();
+  }
+
+  /** Forgets the indices that have been deleted. */
+  public void retainIndices(ClusterMap map) {
+    queues.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+  }
+
+  private boolean isWorthAFrame(ReadPlan plan) {
+    ClusterMap map = dispatcher.getMap();
+    // Whether a pending change affects a read depends on the read: see PendingEpochReads.
+    if (!map.getFeatureVersion().isAtLeast(FeatureVersion.V6)
+        || map.findSchemaChange(plan.index().id()).isPresent()) {
+      return false;
+    }
+    // Reads of only local replicas send no message, and share their barriers anyway.
+    NodeId localNode = dispatcher.getTransport().getLocalNodeId();
+    for (ReadPlan.Route route : plan.routes()) {
+      if (forcesFrames || !route.replicas().contains(localNode)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The reads of one index that wait for the next frame. */
+  private final class IndexQueue {
+    @GuardedBy("this")
+    private List<FrameMember<Q, R, ?>> members = new ArrayList<>();
+
+    /** The plan of {@link #members}, if there are any. */
+    @GuardedBy("this")
+    private ReadPlan plan;
+
+    /** Identifies the batch that {@link #members} will become. */
+    @GuardedBy("this")
+    private long batchNumber;
+
+    @GuardedBy("this")
+    private long lastSendNanos;
+
+    @GuardedBy("this")
+    private boolean isLastInFlight;
+
+    @SuppressWarnings({"NullAway.Init"}) // The plan is set with the first member.
+    IndexQueue() {}
+
+    @SuppressWarnings("ReferenceEquality") // There is one plan for each cluster map.
+    void addMember(ReadPlan memberPlan, FrameMember<Q, R, ?> member) {
+      long nowNanos = member.getArrivalNanos();
+      Runnable previousBatch = () -> {};
+      Runnable action = () -> {};
+      synchronized (this) {
+        if (!members.isEmpty() && plan != memberPlan) {
+          previousBatch = sealBatch(nowNanos);
+        }
+        plan = memberPlan;
+        members.add(member);
+        long remainingNanos =
+            forcesFrames
+                ? FORCED_TICK_NANOS
+                : isLastInFlight ? lastSendNanos + MAX_TICK_NANOS - nowNanos : 0;
+        if (remainingNanos <= 0 || members.size() == Frame.MAX_ITEM_COUNT) {
+          action = sealBatch(nowNanos);
+        } else if (members.size() == 1) {
+          action = createTimer(remainingNanos);
+        }
+      }
+      previousBatch.run();
+      action.run();
+    }
+
+    private void recordBatchEnd(long endedNumber) {
+      Runnable action;
+      synchronized (this) {
+        if (endedNumber != batchNumber - 1) {
+          return;
+        }
+        if (members.isEmpty()) {
+          isLastInFlight = false;
+          return;
+        }
+        long nowNanos = executor.getMonotonicNanos();
+        long remainingNanos =
+            lastSendNanos + MIN_TICK_NANOS_PER_SHARD * plan.routes().size() - nowNanos;
+        action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
+      }
+      action.run();
+    }
+
+    /**
+     * Returns the action that sends the current batch after {@code delayNanos}, if it still waits.
+     */
+    @GuardedBy("this")
+    private Runnable createTimer(long delayNanos) {
+      long dueNumber = batchNumber;
+      return () -> executor.schedule(Duration.ofNanos(delayNanos), () -> sendIfWaiting(dueNumber));
+    }
+
+    private void sendIfWaiting(long dueNumber) {
+      Runnable action;
+      synchronized (this) {
+        if (dueNumber != batchNumber) {
+          return;
+        }
+        action = sealBatch(executor.getMonotonicNanos());
+      }
+      action.run();
+    }
+
+    /** Returns the action that sends the batch. All its reads have begun by now (I5). */
+    @GuardedBy("this")
+    private Runnable sealBatch(long nowNanos) {
+      List<FrameMember<Q, R, ?>> batch = members;
+      ReadPlan batchPlan = plan;
+      long sealedNumber = batchNumber++;
+      members = new ArrayList<>();
+      lastSendNanos = nowNanos;
+      isLastInFlight = true;
+      Runnable endListener = () -> recordBatchEnd(sealedNumber);
+      return batch.size() == 1 && !forcesFrames
+          ? () -> batch.getFirst().readAlone(endListener)
+          : () -> new FrameRead<>(dispatcher, type, batchPlan, batch, endListener).start();
+    }
+  }
+}

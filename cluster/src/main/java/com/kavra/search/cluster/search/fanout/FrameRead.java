@@ -1,0 +1,187 @@
+package com.kavra.search.cluster.search.fanout;
+
+import com.kavra.search.cluster.search.protocol.Frame;
+import com.kavra.search.cluster.search.protocol.ItemOutcome;
+import com.kavra.search.cluster.search.protocol.ReadRequest;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.transport.MessageType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One frame on its coordinator. It is a read with a scope of its own, so a single {@link FanOut}
+ * selects replicas, hedges, fails over and follows moved partitions for all its members. The frame
+ * keeps its snapshots pinned until every member has ended its attempt. Thread-safe.
+ */
+final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
+  /** The members report their own timeouts, so the frame outlives the last of them. */
+  private static final Duration TIMEOUT_MARGIN = Duration.ofMillis(200);
+
+  private final ReadDispatcher dispatcher;
+  private final MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type;
+  private final ReadPlan plan;
+  private final List<FrameMember<Q, R, ?>> members;
+  private final Runnable roundEndListener;
+  private final CompletableFuture<Boolean> lifetime = new CompletableFuture<>();
+  private final AtomicInteger openShareCount;
+  private final List<Share> shares = new ArrayList<>();
+
+  /** By whether the targets are the whole plan. Confined to the frame's scope. */
+  private final Map<Boolean, Frame<Q>> frames = new HashMap<>();
+
+  private long sendNanos;
+
+  FrameRead(
+      ReadDispatcher dispatcher,
+      MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
+      ReadPlan plan,
+      List<FrameMember<Q, R, ?>> members,
+      Runnable roundEndListener) {
+    this.dispatcher = dispatcher;
+    this.type = type;
+    this.plan = plan;
+    this.members = members;
+    this.roundEndListener = roundEndListener;
+    openShareCount = new AtomicInteger(members.size());
+  }
+
+  void start() {
+    sendNanos = dispatcher.getNowNanos();
+    long timeoutNanos = 0;
+    for (FrameMember<Q, R, ?> member : members) {
+      timeoutNanos = Math.max(timeoutNanos, member.getScope().getRemainingNanos(sendNanos));
+    }
+    dispatcher.getMetrics().frames().increment();
+    dispatcher.getMetrics().frameItems().add(members.size());
+    var _ =
+        dispatcher
+            .runRead(TIMEOUT_MARGIN.plusNanos(timeoutNanos), this)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    members.forEach(
+                        member -> member.getScope().execute(() -> member.failRead(failure)));
+                  }
+                });
+  }
+
+  /** Called once: a failure of the fan-out goes to the members, which start again by themselves. */
+  @Override
+  public CompletableFuture<Boolean> start(ReadScope scope, ClusterMap map) {
+    for (FrameMember<Q, R, ?> member : members) {
+      Share share = new Share(scope, shares.size());
+      shares.add(share);
+      member.getScope().attachShare(share);
+    }
+    if (!lifetime.isDone()) {
+      var _ =
+          scope
+              .readPartitions(
+                  plan,
+                  new ReadOperation<>(
+                      type,
+                      ReplicaSelector.COORDINATOR_AFFINITY,
+                      _ -> 0, // Each member reserves its own part.
+                      coversPlan -> frames.computeIfAbsent(coversPlan, this::createFrame)))
+              .whenComplete(this::deliverOutcome);
+    }
+    return lifetime;
+  }
+
+  private Frame<Q> createFrame(boolean coversPlan) {
+    List<Frame.Item<Q>> items = new ArrayList<>(members.size());
+    for (FrameMember<Q, R, ?> member : members) {
+      items.add(member.createItem(coversPlan));
+    }
+    return new Frame<>(items);
+  }
+
+  private void deliverOutcome(
+      @Nullable List<NodeReply<List<ItemOutcome<R>>>> replies, @Nullable Throwable failure) {
+    roundEndListener.run();
+    for (Share share : shares) {
+      FrameMember<Q, R, ?> member = members.get(share.itemIndex);
+      member
+          .getScope()
+          .execute(
+              () -> {
+                if (member.getScope().isClosed()) {
+                  share.cancelItem();
+                  return;
+                }
+                share.isDelivered = true;
+                member.getScope().inheritOutcome(share.frameScope, plan);
+                if (replies != null) {
+                  member.continueRead(selectItem(replies, share.itemIndex), sendNanos);
+                } else if (failure != null) {
+                  member.failRead(KavraException.unwrap(failure));
+                }
+              });
+    }
+  }
+
+  private static <R> List<NodeReply<ItemOutcome<R>>> selectItem(
+      List<NodeReply<List<ItemOutcome<R>>>> replies, int itemIndex) {
+    List<NodeReply<ItemOutcome<R>>> selected = new ArrayList<>(replies.size());
+    for (NodeReply<List<ItemOutcome<R>>> reply : replies) {
+      selected.add(
+          new NodeReply<>(
+              reply.request().createItemReference(itemIndex),
+              reply.routes(),
+              reply.freshnessNanos(),
+              reply.roundTripNanos(),
+              reply.timing(),
+              reply.body().get(itemIndex)));
+    }
+    return selected;
+  }
+
+  /** One member's hold on the frame. */
+  private final class Share implements ReadScope.FrameShare {
+    private final ReadScope frameScope;
+    private final int itemIndex;
+    private final AtomicBoolean isReleased = new AtomicBoolean();
+    private volatile boolean isDelivered;
+
+    Share(ReadScope frameScope, int itemIndex) {
+      this.frameScope = frameScope;
+      this.itemIndex = itemIndex;
+    }
+
+    @Override
+    public ReadScope getFrameScope() {
+      return frameScope;
+    }
+
+    @Override
+    public void release(boolean needsPromptRelease) {
+      if (isReleased.getAndSet(true)) {
+        return;
+      }
+      if (needsPromptRelease) {
+        frameScope.requirePromptRelease();
+      }
+      if (openShareCount.decrementAndGet() == 0) {
+        if (!isDelivered) {
+          frameScope.requirePromptRelease(); // The item may be deferred, and still running.
+        }
+        lifetime.complete(true);
+      } else if (!isDelivered) {
+        cancelItem();
+      }
+    }
+
+    void cancelItem() {
+      frameScope.cancelItem(itemIndex);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package com.kavra.search.cluster.search.serving;
+
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Sends the reply of a frame whose finished items wait for a slow one (P4). One timer serves all
+ * frames, and runs only while there are any. {@link #watchFrame} is thread-safe; the rest is
+ * confined to the executor.
+ */
+final class SlowItemMonitor {
+  /** Two time slices. A shorter wait would also defer items whose worker was only preempted. */
+  private static final long MAX_IDLE_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(3);
+
+  private final SerialExecutor executor;
+  private final Queue<FrameExecution<?, ?>> newFrames = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isCheckScheduled = new AtomicBoolean();
+  private final List<FrameExecution<?, ?>> frames = new ArrayList<>();
+
+  SlowItemMonitor(SerialExecutor executor) {
+    this.executor = executor;
+  }
+
+  /** Watches {@code frame}, of which an item has ended, until it has replied. */
+  void watchFrame(FrameExecution<?, ?> frame) {
+    newFrames.add(frame);
+    scheduleCheck();
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled.get() && isCheckScheduled.compareAndSet(false, true)) {
+      executor.schedule(CHECK_INTERVAL, this::checkFrames);
+    }
+  }
+
+  private void checkFrames() {
+    try {
+      long nowNanos = executor.getMonotonicNanos();
+      // A frame is checked from its second tick on, so that a pause of the process defers nothing.
+      for (FrameExecution<?, ?> frame : frames) {
+        if (nowNanos - frame.getLastProgressNanos() >= MAX_IDLE_NANOS) {
+          frame.sendReply();
+        }
+      }
+      for (FrameExecution<?, ?> frame = newFrames.poll(); frame != null; frame = newFrames.poll()) {
+        frames.add(frame);
+      }
+      frames.removeIf(FrameExecution::hasReplied);
+    } finally {
+      isCheckScheduled.set(false);
+      if (!frames.isEmpty() || !newFrames.isEmpty()) {
+        scheduleCheck();
+      }
+    }
+  }
+}
