@@ -17,8 +17,7 @@
 
 **Limits.** After such a recovery the alias lacks the documents until the operator copies them with `_reindex`. Before the finalization nothing records the index, so patterns match it and the operator deletes it. A controller of 0.4.0 deletes the source at once.
 
-A tester (a model) showed that `_reindex` then dropped the fields in `_source.excludes`. It does so in OpenSearch too, and may be used to remove them, so the plan and the manual now give other steps for such a mapping.
-With those, a search of the excluded field matched all 200 documents of the tester's case.
+A tester (a model) showed that `_reindex` then dropped the fields in `_source.excludes`. It now [copies them, or is refused](bug-reindex-drops-hidden-fields.md).
 
 **Cost.** The source's disk space stays in use while a replica is behind. The fence lasts one more round trip, or up to 2 s more.
 

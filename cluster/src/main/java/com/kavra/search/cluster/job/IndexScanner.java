@@ -43,6 +43,11 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
     }
 
     @Override
+    public boolean mayReadHiddenSource() {
+      return true;
+    }
+
+    @Override
     public String expression() {
       return index.name();
     }
@@ -66,7 +71,7 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
   }
 
   /** The indices that a target has resolved to, and their matches. */
-  record Matches(List<JobIndex> indices, long count) {}
+  record Matches(List<JobIndex> indices, List<IndexMetadata> metadata, long count) {}
 
   CompletableFuture<Matches> countMatches(IndexTarget target, MemoryAccount account) {
     ObjectNode body = createBody(1).put("track_total_hits", true).put("_source", false);
@@ -76,6 +81,7 @@ record IndexScanner(SearchCoordinator searches, JobRequest request, long nowMill
             response ->
                 new Matches(
                     response.indices().stream().map(index -> pinIndex(index, response)).toList(),
+                    response.indices(),
                     requireNonNull(response.totalHits()).value()));
   }
 

@@ -49,9 +49,7 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
                 }
                 case JobAction.Delete _ ->
                     completedFuture(factory.apply(null, "delete-by-query " + names));
-                case JobAction.Copy copy ->
-                    createDestination(copy.destination(), matches.indices())
-                        .thenApply(index -> factory.apply(index, describeCopy(names, index)));
+                case JobAction.Copy copy -> resolveCopy(copy, names, matches);
                 case JobAction.Replace replace ->
                     resolveReplacement(replace, names, matches.indices(), scanner)
                         .thenApply(
@@ -89,6 +87,34 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
                             _ -> startRemoteSearch(source, requestsPerSecond, retryCount + 1))
                     : CompletableFuture.failedFuture(failure),
             context.executor());
+  }
+
+  private CompletableFuture<Resolution> resolveCopy(
+      JobAction.Copy copy, String names, IndexScanner.Matches matches) {
+    HiddenSourceFields hidden = HiddenSourceFields.findFields(request, matches.metadata());
+    if (hidden.sources().isEmpty()) {
+      return createDestination(copy.destination(), matches.indices())
+          .thenApply(destination -> createCopyResolution(request, names, matches, destination));
+    }
+    return context
+        .mapSource()
+        .confirmLatestMap()
+        .thenApply(
+            map ->
+                createCopyResolution(
+                    hidden.includeFields(map, copy.destination()),
+                    names,
+                    matches,
+                    resolveDestination(map, copy.destination(), matches.indices())));
+  }
+
+  private Resolution createCopyResolution(
+      JobRequest copyRequest, String names, IndexScanner.Matches matches, JobIndex destination) {
+    return new Resolution(
+        new JobPlan(copyRequest, matches.indices(), destination, /* isRemote= */ false),
+        describeCopy(names, destination),
+        matches.count(),
+        startEpochMillis);
   }
 
   private static String describeCopy(String source, JobIndex destination) {

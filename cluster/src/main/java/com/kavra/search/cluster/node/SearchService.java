@@ -20,6 +20,8 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;
 import com.kavra.search.model.cluster.IndexScope;
+import com.kavra.search.model.codec.JsonCursor;
+import com.kavra.search.model.search.HitFields;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.scheduler.memory.MemoryAccount;
@@ -72,6 +74,11 @@ public final class SearchService implements SearchCoordinator {
   @Override
   public CompletableFuture<SearchResponse> search(
       IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
+    // A client can edit the derived search in a scroll id.
+    if (search.request().fields().readsHiddenSource() && !target.mayReadHiddenSource()) {
+      return CompletableFuture.failedFuture(
+          JsonCursor.rejectField("search", HitFields.HIDDEN_SOURCE_KEY));
+    }
     return queries.search(target, search, memoryAccount);
   }
 

@@ -57,6 +57,11 @@ public interface IndexTarget {
     return false;
   }
 
+  /** Returns whether the search may read the fields that a mapping hides from {@code _source}. */
+  default boolean mayReadHiddenSource() {
+    return false;
+  }
+
   /** Returns the JSON of the query that restricts {@code index}, or null if none does. */
   default @Nullable String findAliasFilter(IndexMetadata index) {
     return IndexNameResolver.findAliasFilter(expression(), index, indexScope());

@@ -41,7 +41,9 @@ record HitContent(
     return new HitContent(
         options,
         level,
-        schema.mapping().getOptions().getSourceFilter(),
+        options.fields().readsHiddenSource()
+            ? SourceFilter.ALL
+            : schema.mapping().getOptions().getSourceFilter(),
         options.highlight() == null
             ? null
             : new Highlighter(options.highlight(), schema, query, level),

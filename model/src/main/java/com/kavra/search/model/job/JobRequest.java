@@ -12,4 +12,9 @@ public record JobRequest(
     int batchSize,
     long maxDocumentCount,
     boolean proceedsAfterConflicts,
-    long timeoutMillis) {}
+    long timeoutMillis) {
+  public JobRequest withSearch(String newSearch) {
+    return new JobRequest(
+        action, newSearch, batchSize, maxDocumentCount, proceedsAfterConflicts, timeoutMillis);
+  }
+}

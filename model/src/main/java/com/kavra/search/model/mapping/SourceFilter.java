@@ -1,7 +1,10 @@
 package com.kavra.search.model.mapping;
 
+import com.kavra.search.model.NamePatterns;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Which part of {@code _source} a response carries.
@@ -50,6 +53,24 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
   }
 
   /**
+   * Returns whether the patterns prove that each field which this filter omits is also omitted by
+   * one of {@code others}, in any document.
+   */
+  public boolean omitsOnlyFieldsOmittedBy(List<SourceFilter> others) {
+    return excludes.stream()
+            .allMatch(pattern -> others.stream().anyMatch(other -> other.omitsPattern(pattern)))
+        && (includes.isEmpty() || others.stream().anyMatch(other -> other.selectsOnly(includes)));
+  }
+
+  /** Returns the patterns as the JSON object that {@link #read} accepts. */
+  public String formatPatterns() {
+    ObjectNode object = Json.MAPPER.createObjectNode();
+    includes.forEach(pattern -> object.withArray("includes").add(pattern));
+    excludes.forEach(pattern -> object.withArray("excludes").add(pattern));
+    return object.toString();
+  }
+
+  /**
    * Returns the selected fields of the JSON object {@code source}, with their values as written.
    *
    * @param preemptionPoll runs before each pattern is matched, and may throw
@@ -61,5 +82,40 @@ public record SourceFilter(boolean fetch, List<String> includes, List<String> ex
   /** Like {@link #apply}, for the object at {@code path} of a document. */
   public byte[] applyAtPath(String path, byte[] object, Runnable preemptionPoll) {
     return isIdentity() ? object : new SourceProjection(this, object, preemptionPoll).project(path);
+  }
+
+  private boolean omitsPattern(String pattern) {
+    return isCovered(pattern, excludes)
+        || (!includes.isEmpty()
+            && includes.stream().allMatch(included -> areDisjoint(included, pattern)));
+  }
+
+  private boolean selectsOnly(List<String> patterns) {
+    return !includes.isEmpty()
+        && includes.stream().allMatch(included -> isCovered(included, patterns));
+  }
+
+  /**
+   * Returns whether one of {@code patterns} selects every path that {@code pattern} selects. A
+   * wildcard in {@code pattern} is matched as text, which only another wildcard matches.
+   */
+  private static boolean isCovered(String pattern, List<String> patterns) {
+    return patterns.stream()
+        .anyMatch(
+            outer ->
+                NamePatterns.matches(outer, pattern)
+                    || NamePatterns.matches(outer + ".*", pattern));
+  }
+
+  private static boolean areDisjoint(String left, String right) {
+    String leftPrefix = getLiteralPrefix(left);
+    String rightPrefix = getLiteralPrefix(right);
+    return !leftPrefix.startsWith(rightPrefix) && !rightPrefix.startsWith(leftPrefix);
+  }
+
+  /** Returns the text that each selected path starts with, if a dot is appended to the path. */
+  private static String getLiteralPrefix(String pattern) {
+    int starIndex = pattern.indexOf('*');
+    return starIndex < 0 ? pattern + "." : pattern.substring(0, starIndex);
   }
 }

@@ -13,10 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param showsId false for {@code "stored_fields": "_none_"}
  * @param storedFieldPatterns valid only if they match no field that is mapped with {@code store}
+ * @param readsHiddenSource whether {@code _source} includes the fields that the mapping hides. Only
+ *     the search of a job may set it, with {@link #HIDDEN_SOURCE_KEY}, from feature version 6.
  */
 public record HitFields(
-    boolean showsId, List<String> storedFieldPatterns, List<DocValueField> docValueFields) {
-  public static final HitFields DEFAULT = new HitFields(true, List.of(), List.of());
+    boolean showsId,
+    List<String> storedFieldPatterns,
+    List<DocValueField> docValueFields,
+    boolean readsHiddenSource) {
+  public static final HitFields DEFAULT = new HitFields(true, List.of(), List.of(), false);
+
+  public static final String HIDDEN_SOURCE_KEY = "_hidden_source";
 
   public static final int MAX_FIELD_COUNT = 100;
 
@@ -31,20 +38,25 @@ public record HitFields(
   HitFields readStoredFields(JsonCursor cursor) {
     List<String> names = cursor.readList(cursor::readString);
     if (names.equals(List.of("_none_"))) {
-      return new HitFields(false, List.of(), docValueFields);
+      return new HitFields(false, List.of(), docValueFields, readsHiddenSource);
     }
     if (names.contains("_none_")) {
       throw createError("[stored_fields] cannot combine _none_ with other fields");
     }
     checkFieldCount("stored_fields", names.size());
-    return new HitFields(true, names, docValueFields);
+    return new HitFields(true, names, docValueFields, readsHiddenSource);
   }
 
   /** Returns this with the value of {@code docvalue_fields}. */
   HitFields readDocValueFields(JsonCursor cursor) {
     List<DocValueField> fields = cursor.readList(() -> readField(cursor));
     checkFieldCount("docvalue_fields", fields.size());
-    return new HitFields(showsId, storedFieldPatterns, fields);
+    return new HitFields(showsId, storedFieldPatterns, fields, readsHiddenSource);
+  }
+
+  /** Returns this with the value of {@link #HIDDEN_SOURCE_KEY}. */
+  HitFields readHiddenSource(JsonCursor cursor) {
+    return new HitFields(showsId, storedFieldPatterns, docValueFields, cursor.readBoolean());
   }
 
   private static void checkFieldCount(String option, int fieldCount) {

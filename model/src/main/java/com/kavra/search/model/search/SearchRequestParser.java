@@ -271,6 +271,12 @@ public final class SearchRequestParser {
       case "explain" -> explain = cursor.readBoolean();
       case "pit" -> pointInTime = PointInTimeReference.read(cursor);
       case "profile" -> isProfiled = cursor.readBoolean();
+      case HitFields.HIDDEN_SOURCE_KEY -> {
+        if (!isDerived) {
+          throw rejectField("search", key);
+        }
+        fields = fields.readHiddenSource(cursor);
+      }
       default -> throw rejectField("search", key);
     }
   }

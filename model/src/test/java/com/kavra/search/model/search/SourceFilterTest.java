@@ -37,6 +37,40 @@ class SourceFilterTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+                  |        |             |        | true
+                  | cost   |             |        | false
+                  | cost   |             | cost   | true
+                  | cost.* |             | cost   | true
+                  | cost   |             | cost.* | false
+                  | cost*  |             | c*     | true
+                  | c*     |             | cost*  | false
+                  | cost   | costume id  |        | true
+                  | cost*  | costume     |        | false
+                  | *.cost | offers      |        | false
+                  | a.cost | a           |        | false
+          a b     |        | a.x b       |        | true
+          a b     |        | a c         |        | false
+          a*      |        |             | b      | false
+          a       | a.cost | a           | *.cost | true
+          """)
+  void provesThatAnotherFilterOmitsItsFields(
+      String includes,
+      String excludes,
+      String otherIncludes,
+      String otherExcludes,
+      boolean expected) {
+    SourceFilter filter = new SourceFilter(true, splitPatterns(includes), splitPatterns(excludes));
+    SourceFilter other =
+        new SourceFilter(true, splitPatterns(otherIncludes), splitPatterns(otherExcludes));
+
+    assertThat(filter.omitsOnlyFieldsOmittedBy(List.of(other))).isEqualTo(expected);
+  }
+
   private static List<String> splitPatterns(String patterns) {
     return patterns == null ? List.of() : List.of(patterns.split(" ", -1));
   }

@@ -106,7 +106,7 @@ public record RecoveryEndpoints(RecoveryAdmin admin) {
         .filter(source -> shard != null && source.destinationId().equals(shard.indexId()))
         .map(
             source ->
-                " A replica missed a live reindex, whose source is kept as [%s]: afterwards, copy the missing documents from it as docs/operations/recovery.md describes. _reindex omits the fields that a mapping excludes from _source."
+                " A replica missed a live reindex, whose source is kept as [%s]: afterwards, copy the missing documents from it as docs/operations/recovery.md describes."
                     .formatted(source.name()))
         .collect(Collectors.joining());
   }
