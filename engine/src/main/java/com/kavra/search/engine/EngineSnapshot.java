@@ -1,5 +1,6 @@
 package com.kavra.search.engine;
 
+import com.kavra.search.engine.counts.CountView;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.List;
@@ -66,6 +67,11 @@ public interface EngineSnapshot {
   /** Like {@link #getFieldStatistics} for some partitions, or null if that needs a scan. */
   default @Nullable FieldStatistics findFieldStatistics(
       String fieldName, Predicate<PartitionId> partitions) {
+    return null;
+  }
+
+  /** Returns the counts of searched terms, or null if the engine keeps none. */
+  default @Nullable CountView findLiveCounts() {
     return null;
   }
 

@@ -6,6 +6,7 @@ import com.kavra.search.model.mapping.IndexSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -219,6 +220,12 @@ public interface ShardEngine extends AutoCloseable {
    */
   void setExportedUnindexedFieldState(
       PartitionId partition, UnindexedFieldState unindexedFieldState);
+
+  /**
+   * Names the partitions that are moving away. The engine prepares the statistics of the reads that
+   * will exclude them.
+   */
+  default void setOutgoingPartitions(Set<PartitionId> partitions) {}
 
   /** Removes the documents, tombstones and counter of {@code partition}. */
   void dropPartition(PartitionId partition);

@@ -55,7 +55,10 @@ final class EmbeddedSearcher {
    */
   record Request(Search search, long sequenceNumber, boolean hasNewText) {}
 
-  /** Takes the term statistics of all later searches from {@code snapshot}. */
+  /**
+   * Takes the weights of all later searches from {@code snapshot}, in place of a coordinator's
+   * hints. Each search still counts its terms, as a shard does to verify those.
+   */
   EmbeddedSearcher(EngineSnapshot snapshot, int shardCount) {
     this.shardCount = shardCount;
     searcher.visitStatistics(
@@ -83,6 +86,12 @@ final class EmbeddedSearcher {
             .mapToLong(key -> statistics.getOrDefault(key, 0L))
             .toArray();
     long compiledNanos = THREADS.getCurrentThreadCpuTime();
+    if (values.length > 0) {
+      searcher
+          .startCounts(search.getStatisticsKeys(), snapshot, SearchScope.ALL_PARTITIONS)
+          .runToCompletion();
+    }
+    long countedNanos = THREADS.getCurrentThreadCpuTime();
     int pageEnd = request.from() + request.size();
     int hitLimit = ShardLimits.computeHitLimit(pageEnd, 1.0 / shardCount);
     int countLimit = ShardLimits.computeCountLimit(request.trackTotalHitsUpTo(), 1.0 / shardCount);
@@ -108,7 +117,8 @@ final class EmbeddedSearcher {
     timings.recordSearch(
         generated,
         compiledNanos - startNanos,
-        queriedNanos - compiledNanos,
+        countedNanos - compiledNanos,
+        queriedNanos - countedNanos,
         fetchedNanos - queriedNanos);
     // How far a count passes its limit depends on the leaves.
     long hitCount = Math.min(result.hitCount(), countLimit + 1L);

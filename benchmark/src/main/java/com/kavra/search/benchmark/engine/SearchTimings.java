@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 /** The CPU time of searches, by stage and by kind of search. Thread-safe. */
 final class SearchTimings {
   private final Histogram compileNanos = new Histogram(3);
+  private final Histogram statisticsNanos = new Histogram(3);
   private final Histogram queryNanos = new Histogram(3);
   private final Histogram fetchNanos = new Histogram(3);
   private final Histogram newTextNanos = new Histogram(3);
@@ -17,9 +18,14 @@ final class SearchTimings {
   private final SortedMap<String, Histogram> queryNanosByKind = new TreeMap<>();
 
   synchronized void recordSearch(
-      EmbeddedSearcher.Request request, long compileTime, long queryTime, long fetchTime) {
+      EmbeddedSearcher.Request request,
+      long compileTime,
+      long statisticsTime,
+      long queryTime,
+      long fetchTime) {
     Search search = request.search();
     compileNanos.recordValue(compileTime);
+    statisticsNanos.recordValue(statisticsTime);
     queryNanos.recordValue(queryTime);
     fetchNanos.recordValue(fetchTime);
     (request.hasNewText() ? newTextNanos : repeatedTextNanos).recordValue(queryTime);
@@ -44,6 +50,7 @@ final class SearchTimings {
             "%-56s %8s %8s %8s %8s %8s%n"
                 .formatted("CPU microseconds", "mean", "p50", "p99", "max", "of mean"));
     appendRow(table, "parse and compile", compileNanos);
+    appendRow(table, "statistics", statisticsNanos);
     appendRow(table, "query", queryNanos);
     appendRow(table, "query with a new text", newTextNanos);
     appendRow(table, "query with a repeated text", repeatedTextNanos);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.IndexWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The analysed text and keywords of one document, which belong to no chunk yet. One thread fills it
@@ -14,7 +15,7 @@ import org.apache.lucene.index.IndexWriter;
  */
 public final class DocumentTokens implements FieldTokenSink {
   /** The tokens from index {@code start} to {@code end}. {@code length} leaves synonyms out. */
-  record Field(int ordinal, boolean hasPositions, int start, int end, int length) {}
+  public record Field(int ordinal, boolean hasPositions, int start, int end, int length) {}
 
   private final List<Field> fields = new ArrayList<>();
   private final ByteStringBatch terms;
@@ -96,15 +97,25 @@ public final class DocumentTokens implements FieldTokenSink {
     return (long) terms.getCount() * Long.BYTES + terms.getLongStringBytes();
   }
 
+  /** Returns the tokens of a field, or null if the document has no value in it. */
+  public @Nullable Field findField(int fieldOrdinal) {
+    for (Field field : fields) {
+      if (field.ordinal() == fieldOrdinal) {
+        return field;
+      }
+    }
+    return null;
+  }
+
   List<Field> getFields() {
     return fields;
   }
 
-  ByteStringBatch getTerms() {
+  public ByteStringBatch getTerms() {
     return terms;
   }
 
-  int getPosition(int index) {
+  public int getPosition(int index) {
     return positions[index];
   }
 }

@@ -71,6 +71,14 @@ public final class ByteStringTable {
     return find(head, tag, computeHash(head, tag), source, offset, length);
   }
 
+  /**
+   * Returns the id of a string of {@code batch}, or {@link #NOT_FOUND}. It neither reads nor sets
+   * the batch's ids, which may be those of another table.
+   */
+  public int findWithoutId(ByteStringBatch batch, int index) {
+    return find(batch, index, computeHash(batch.getHead(index), batch.getTag(index)));
+  }
+
   /** Returns the id of a string, which is added if it is new. */
   public int add(byte[] source, int offset, int length) {
     int id = find(source, offset, length);
@@ -93,7 +101,7 @@ public final class ByteStringTable {
    */
   public void addRange(ByteStringBatch batch, int from, int to) {
     for (int i = from; i < to; i++) {
-      int id = find(batch, i);
+      int id = find(batch, i, batch.ids[i]);
       batch.ids[i] =
           id != NOT_FOUND
               ? id
@@ -139,13 +147,13 @@ public final class ByteStringTable {
     return sum;
   }
 
-  private int find(ByteStringBatch batch, int i) {
+  private int find(ByteStringBatch batch, int i, int hash) {
     long tag = batch.getTag(i);
     boolean isLong = getTagLength(tag) > MAX_INLINE_LENGTH;
     return find(
         batch.getHead(i),
         tag,
-        batch.ids[i],
+        hash,
         batch.longBytes.bytes(),
         isLong ? batch.getLongOffset(i) : 0,
         isLong ? batch.getLength(i) : 0);

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.engine.search.statistics.KeyCounts;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -33,7 +34,25 @@ public final class LeafSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
-    return new StatisticsTask(keys, cache, snapshot, partitions);
+    return startCounts(keys, snapshot, partitions).mapResult(counts -> counts.toTable(keys));
+  }
+
+  @Override
+  public ResumableTask<KeyCounts> startCounts(
+      List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    CountingTask counting = new CountingTask(keys, cache, snapshot, partitions);
+    List<StatisticsKey> fuzzyKeys = new ArrayList<>(0);
+    for (StatisticsKey key : keys) {
+      if (key.fuzzyPattern() != null) {
+        fuzzyKeys.add(key);
+      }
+    }
+    return fuzzyKeys.isEmpty()
+        ? counting
+        : counting.thenRun(
+            counts ->
+                new FuzzyCountingTask(fuzzyKeys, cache, snapshot, partitions)
+                    .mapResult(fuzzyTerms -> new KeyCounts(counts.values(), fuzzyTerms)));
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.statistics.CountTable;
+import com.kavra.search.engine.search.statistics.KeyCounts;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
@@ -20,6 +21,13 @@ public interface SnapshotSearcher {
   /** Counts the live documents of {@code partitions}; the result is valid only for {@code keys}. */
   ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions);
+
+  /** Like {@link #startStatistics}, with the counts by the index of their key. */
+  default ResumableTask<KeyCounts> startCounts(
+      List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    return startStatistics(keys, snapshot, partitions)
+        .mapResult(table -> KeyCounts.fromTable(keys, table));
+  }
 
   /**
    * Passes every statistic of every text field to {@code visitor} once, with the value that {@link

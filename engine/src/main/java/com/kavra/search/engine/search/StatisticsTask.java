@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Counts statistics over the live documents of some partitions, one key and leaf at a time. */
+/** Scans the live documents of some partitions for statistics, one key and leaf at a time. */
 final class StatisticsTask implements ResumableTask<CountTable> {
   private static final float LENGTH_NANOS = 3;
   private static final long MAP_ENTRY_BYTES = 160;
@@ -65,6 +65,11 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   /** Several keys can name one term, which is counted once in each leaf. */
   private final Set<Term> termsOfLeaf = new HashSet<>();
 
+  private final KnownCounts knownCounts;
+
+  /** For each expansion of a fuzzy key, whether {@link #knownCounts} had it when first asked. */
+  private final Map<Term, Boolean> isKnownByExpansion = new HashMap<>();
+
   /** The levels to read in each leaf: the documents, and those that have a field of a key. */
   private final List<String> levels;
 
@@ -77,7 +82,24 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private @Nullable TermCursor cursor;
   private @Nullable TermCount termCount;
 
-  private record Term(String field, BytesRef bytes) {}
+  /** Gives the count of a term that need not be scanned, or {@link CountTable#UNKNOWN}. */
+  interface KnownCounts {
+    long findCount(String field, BytesRef term);
+  }
+
+  /** Receives the count of a term. */
+  interface TermVisitor {
+    void visitTerm(String field, BytesRef term, long count);
+  }
+
+  /** Comparable, so that a lookup stays logarithmic if the terms have one hash code. */
+  private record Term(String field, BytesRef bytes) implements Comparable<Term> {
+    @Override
+    public int compareTo(Term other) {
+      int order = bytes.compareTo(other.bytes);
+      return order != 0 ? order : field.compareTo(other.field);
+    }
+  }
 
   /** A term that is being counted, and its visible documents in the current leaf. */
   private record TermCount(Term term, Matcher documents, StepCursor steps) {}
@@ -87,6 +109,17 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       SearchCache cache,
       EngineSnapshot snapshot,
       Predicate<PartitionId> partitions) {
+    this(keys, cache, snapshot, partitions, (_, _) -> CountTable.UNKNOWN);
+  }
+
+  /** Creates a task that asks {@code knownCounts} for the expansions of keys that are all fuzzy. */
+  StatisticsTask(
+      List<StatisticsKey> keys,
+      SearchCache cache,
+      EngineSnapshot snapshot,
+      Predicate<PartitionId> partitions,
+      KnownCounts knownCounts) {
+    this.knownCounts = knownCounts;
     this.keys = keys;
     this.session = new CacheSession(cache, snapshot);
     this.terms = new TermResolver(snapshot, /* defersPhrases= */ false);
@@ -96,19 +129,14 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     this.levels =
         Stream.concat(
                 Stream.of(NestedLevels.ROOT),
-                keys.stream().flatMap(key -> listNestedLevels(key).stream()))
+                keys.stream().flatMap(key -> listNestedLevels(key, snapshot).stream()))
             .distinct()
             .toList();
     isKnownToSnapshot = new boolean[keys.size()];
     for (int i = 0; i < values.length; i++) {
-      FieldStatistics statistics = findTotals(keys.get(i));
-      if (statistics != null) {
-        isKnownToSnapshot[i] = true;
-        values[i] =
-            keys.get(i).kind() == StatisticsKey.Kind.TOKEN_COUNT
-                ? statistics.tokenCount()
-                : statistics.documentCount();
-      }
+      long total = findTotal(keys.get(i), snapshot, partitions);
+      isKnownToSnapshot[i] = total != CountTable.UNKNOWN;
+      values[i] = isKnownToSnapshot[i] ? total : 0;
     }
   }
 
@@ -168,24 +196,44 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     return keys.isEmpty() || leafIndex == snapshot.getLeaves().size();
   }
 
-  /** Returns the totals that answer {@code key}, or null if the leaves must be read. */
-  private @Nullable FieldStatistics findTotals(StatisticsKey key) {
-    boolean isWholeShard = partitions == SearchScope.ALL_PARTITIONS;
-    if (key.equals(StatisticsKey.INDEX_SIZE)) {
-      return isWholeShard ? new FieldStatistics(snapshot.getLiveDocumentCount(), 0) : null;
-    }
-    if ((key.kind() != StatisticsKey.Kind.DOCUMENT_COUNT
-            && key.kind() != StatisticsKey.Kind.TOKEN_COUNT)
-        || FeatureStatistics.isFeature(key.field())
-        || !listNestedLevels(key).isEmpty()) {
-      return null;
-    }
-    return isWholeShard
-        ? snapshot.getFieldStatistics(key.field())
-        : snapshot.findFieldStatistics(key.field(), partitions);
+  /** Passes the expansions that were scanned to {@code visitor}, once the task is finished. */
+  void visitScannedTerms(TermVisitor visitor) {
+    frequenciesByField.forEach(
+        (field, frequencies) ->
+            frequencies.forEach(
+                (term, count) -> {
+                  if (!isKnownByExpansion.getOrDefault(new Term(field, term), false)) {
+                    visitor.visitTerm(field, term, count);
+                  }
+                }));
   }
 
-  private List<String> listNestedLevels(StatisticsKey key) {
+  /** Returns the value of {@code key} if the snapshot has it, or {@link CountTable#UNKNOWN}. */
+  static long findTotal(
+      StatisticsKey key, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    if (!key.isTotal()) {
+      return CountTable.UNKNOWN;
+    }
+    boolean isWholeShard = partitions == SearchScope.ALL_PARTITIONS;
+    if (key.equals(StatisticsKey.INDEX_SIZE)) {
+      return isWholeShard ? snapshot.getLiveDocumentCount() : CountTable.UNKNOWN;
+    }
+    if (FeatureStatistics.isFeature(key.field()) || !listNestedLevels(key, snapshot).isEmpty()) {
+      return CountTable.UNKNOWN;
+    }
+    FieldStatistics totals =
+        isWholeShard
+            ? snapshot.getFieldStatistics(key.field())
+            : snapshot.findFieldStatistics(key.field(), partitions);
+    if (totals == null) {
+      return CountTable.UNKNOWN;
+    }
+    return key.kind() == StatisticsKey.Kind.TOKEN_COUNT
+        ? totals.tokenCount()
+        : totals.documentCount();
+  }
+
+  private static List<String> listNestedLevels(StatisticsKey key, EngineSnapshot snapshot) {
     return snapshot.getLeaves().isEmpty()
         ? List.of()
         : snapshot
@@ -237,11 +285,15 @@ final class StatisticsTask implements ResumableTask<CountTable> {
             ? cursor
             : ExpansionCursor.openCursor(field, fieldTerms, pattern, levelContext);
     switch (cursor.advance()) {
-      case MATCH ->
+      case MATCH -> {
+        Term term = new Term(field, BytesRef.deepCopyOf(cursor.getTerm()));
+        if (!isKnownByExpansion.computeIfAbsent(term, this::tryAddKnownCount)) {
           startTerm(
-              new Term(field, BytesRef.deepCopyOf(cursor.getTerm())),
+              term,
               SetMatcher.matchSet(cursor.openPostings().getDocuments(), leaf.getMaxDocument()),
               leaf);
+        }
+      }
       case END -> moveToNextKey();
       case NO_MATCH_YET -> {}
     }
@@ -263,6 +315,18 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     Term term = current.term();
     BlockSet blocks = current.steps().takeStep(documents, 0);
     long count = documents.count(blocks, scratch);
+    addFrequency(term, count);
+    termCount = current.steps().hasMore() ? current : null;
+  }
+
+  private boolean tryAddKnownCount(Term term) {
+    CurrentTask.reserveMemory(MAP_ENTRY_BYTES);
+    long count = knownCounts.findCount(term.field(), term.bytes());
+    addFrequency(term, count);
+    return count != CountTable.UNKNOWN;
+  }
+
+  private void addFrequency(Term term, long count) {
     if (count > 0) {
       SortedMap<BytesRef, Long> frequencies =
           frequenciesByField.computeIfAbsent(term.field(), _ -> new TreeMap<>());
@@ -271,7 +335,6 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       }
       frequencies.merge(term.bytes(), count, Long::sum);
     }
-    termCount = current.steps().hasMore() ? current : null;
   }
 
   /** Does one step, and returns whether the leaf is finished. */

@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.counts.LiveCounts;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.storage.checkpoint.CheckpointReader;
@@ -13,6 +14,7 @@ import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.engine.storage.state.SourceLoader;
 import com.kavra.search.engine.storage.state.TokenPipeline;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ public final class LeafEngineFactory implements EngineFactory {
   private final Supplier<Runnable> mergePacers;
   private final EngineSettings settings;
   private final EngineMemory memory;
+  private final HeapAccount liveCountsAccount;
   private final SourceLoader sourceLoader = new SourceLoader();
 
   /**
@@ -65,6 +68,7 @@ public final class LeafEngineFactory implements EngineFactory {
     this.mergePacers = mergePacers;
     this.settings = settings;
     this.memory = new EngineMemory(settings, heap);
+    this.liveCountsAccount = heap.liveCounts;
   }
 
   /** Creates a factory whose merges never sleep. */
@@ -156,6 +160,7 @@ public final class LeafEngineFactory implements EngineFactory {
         new WorkingDirectory(workingDirectory),
         new UndoLog(),
         new TokenPipeline(helperExecutor),
+        new LiveCounts(liveCountsAccount),
         writerExecutor,
         helperExecutor,
         indexingExecutor,

@@ -56,6 +56,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
@@ -162,7 +163,8 @@ final class LeafShardEngine implements ShardEngine {
             store.getPreparer(),
             budgetMeter.getBudget().entryVersion(),
             context.memory(),
-            context.sourceLoader());
+            context.sourceLoader(),
+            context.liveCounts().hasCountedFields());
     ReferenceCount references = new ReferenceCount(preparer::release);
     keepVersion(version, references);
     return new PreparedWriteSequence(
@@ -227,6 +229,7 @@ final class LeafShardEngine implements ShardEngine {
     verifier.checkUndamaged();
     verifier.startDueVerification(nowNanos);
     preloader.startDueLoads(nowNanos);
+    context.liveCounts().runPeriodicChecks(nowNanos);
     mergeScheduler.recordSample(nowNanos, store.getTextChangeCount());
     openVersions.removeIf(version -> version.references.isClosed());
     truncateUndoLog();
@@ -444,6 +447,9 @@ final class LeafShardEngine implements ShardEngine {
     content.partitions().forEach(counters -> removePartition(counters.getPartitionOrdinal()));
     content.leaves().forEach(meter::recordImport);
     addContent(content);
+    for (PartitionCounters counters : content.partitions()) {
+      context.liveCounts().addPartition(PartitionId.fromOrdinal(counters.getPartitionOrdinal()));
+    }
     mergeScheduler.getWorkloadDetector().recordImport();
     onLayoutChange();
   }
@@ -459,6 +465,11 @@ final class LeafShardEngine implements ShardEngine {
     totals
         .getOrCreate(partition.toOrdinal())
         .setExportedUnindexedFieldState(unindexedFieldState, store.getMapping());
+  }
+
+  @Override
+  public void setOutgoingPartitions(Set<PartitionId> partitions) {
+    context.liveCounts().setOutgoingPartitions(partitions);
   }
 
   @Override
@@ -554,6 +565,7 @@ final class LeafShardEngine implements ShardEngine {
     List.copyOf(leaves.getLeaves()).forEach(leaves::remove);
     meter.measure();
     meter.close();
+    context.liveCounts().close();
     mergeScheduler.close();
     preparedImports.forEach(LoadedContent::discard);
   }
@@ -635,6 +647,11 @@ final class LeafShardEngine implements ShardEngine {
   }
 
   private void removePartition(int partitionOrdinal) {
+    PartitionId partition = PartitionId.fromOrdinal(partitionOrdinal);
+    context.tokenPipeline().finishTasks();
+    context
+        .liveCounts()
+        .removePartition(partition, getPartitionStatistics(partition).documentCount() > 0);
     for (OpenLeaf leaf : List.copyOf(leaves.getLeaves())) {
       if (leaf.hasPartition(partitionOrdinal) && leaf.getPartitions().size() == 1) {
         leaves.remove(leaf);

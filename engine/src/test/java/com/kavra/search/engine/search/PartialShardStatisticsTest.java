@@ -21,9 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Counts the terms of some partitions of a shard, as the source of a move does during a cutover.
- */
+/** Scans the terms of some partitions of a shard, as the source of a move does during a cutover. */
 final class PartialShardStatisticsTest {
   private static final int SEGMENT_DOCUMENT_COUNT = 40_000;
   private static final int BUFFERED_DOCUMENT_COUNT = 100;
@@ -115,9 +113,11 @@ final class PartialShardStatisticsTest {
               Reflection.newProxy(
                   EngineSnapshot.class,
                   (_, method, arguments) ->
-                      method.getName().equals("getLeaves")
-                          ? leaves
-                          : method.invoke(snapshot, arguments)),
+                      switch (method.getName()) {
+                        case "getLeaves" -> leaves;
+                        case "findLiveCounts" -> null;
+                        default -> method.invoke(snapshot, arguments);
+                      }),
               partition -> partition.generation() == generation);
       boolean isFinished;
       do {

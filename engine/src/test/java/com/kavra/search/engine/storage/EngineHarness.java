@@ -22,6 +22,7 @@ import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
+import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,17 +50,29 @@ public final class EngineHarness implements AutoCloseable {
   final Queue<Runnable> indexingTasks = new ArrayDeque<>();
   final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
   final Queue<Runnable> writerTasks = new ArrayDeque<>();
+  final HeapAccounts heap = HeapAccounts.createForProcess();
   private final Path directory;
   private final LeafEngineFactory factory;
-  private IndexSchema schema = SCHEMA;
+  private IndexSchema schema;
   private ShardEngine engine;
   private int directoryCount;
 
   public EngineHarness(Path directory, EngineSettings settings) throws IOException {
+    this(directory, settings, SCHEMA);
+  }
+
+  EngineHarness(Path directory, EngineSettings settings, IndexSchema schema) throws IOException {
+    this.schema = schema;
     this.directory = directory;
     this.factory =
         new LeafEngineFactory(
-            backgroundTasks::add, indexingTasks::add, backgroundTasks::add, settings);
+            backgroundTasks::add,
+            indexingTasks::add,
+            backgroundTasks::add,
+            backgroundTasks::add,
+            () -> () -> {},
+            settings,
+            heap);
     this.engine = factory.open(getWorkingDirectory(), null, schema, writerTasks::add, () -> {});
   }
 

@@ -128,6 +128,7 @@ final class HeapAccountsTest {
               accounts.sessions,
               accounts.definitions,
               accounts.termStatistics,
+              accounts.liveCounts,
               accounts.pointsInTime);
       List<HeapAccount> leaves = Lists.newArrayList(accounts.listAccounts());
       leaves.removeIf(account -> !account.getChildren().isEmpty());

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -124,6 +125,11 @@ public final class ShardMetadata {
   /** Returns the moves of the partitions that are exporting or fenced, in partition order. */
   public Collection<OutgoingMove> getOutgoingMoves() {
     return Collections.unmodifiableCollection(outgoingMoves.values());
+  }
+
+  /** Returns a view of the partitions of {@link #getOutgoingMoves}. */
+  Set<PartitionId> getOutgoingPartitions() {
+    return Collections.unmodifiableSet(outgoingMoves.keySet());
   }
 
   public @Nullable OutgoingMove findOutgoingMove(PartitionId partition) {

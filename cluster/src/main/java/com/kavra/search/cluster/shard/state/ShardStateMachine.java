@@ -292,6 +292,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             metadata.getPartitions(),
             metadata.getEmptiedShards(),
             getEngine().createSnapshot()));
+    getEngine().setOutgoingPartitions(metadata.getOutgoingPartitions());
     getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
     getEngine().setSuspended(metadata.getServingState().isSuspended());
     publishAction.run();

@@ -77,6 +77,11 @@ public record StatisticsKey(
     return ORDER.compare(this, other);
   }
 
+  /** Returns whether this key counts a whole field, and no term. */
+  public boolean isTotal() {
+    return kind == Kind.DOCUMENT_COUNT || kind == Kind.TOKEN_COUNT;
+  }
+
   /** Returns the term, or the text of the fuzzy pattern. */
   public String getText() {
     return fuzzyPattern == null ? term : fuzzyPattern.text();

@@ -64,6 +64,16 @@ public final class CountTable {
     };
   }
 
+  /** Like {@link #getValue}, but additive: 0 for an absent term, and for a fuzzy key. */
+  public long getCount(StatisticsKey key) {
+    return switch (key.kind()) {
+      case DOCUMENT_COUNT, TOKEN_COUNT, EXACT_FREQUENCY -> getValue(key);
+      case DOCUMENT_FREQUENCY ->
+          getValue(new StatisticsKey(StatisticsKey.Kind.EXACT_FREQUENCY, key.field(), key.term()));
+      case FUZZY_FREQUENCY -> 0;
+    };
+  }
+
   /** Returns the {@linkplain #getValue value} of each of {@code keys}. */
   public long[] getValues(List<StatisticsKey> keys) {
     return keys.stream().mapToLong(this::getValue).toArray();

@@ -3,6 +3,7 @@ package com.kavra.search.engine.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.UndoLog;
+import com.kavra.search.engine.counts.LiveCounts;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.model.FeatureVersion;
 import java.util.concurrent.CancellationException;
@@ -27,6 +28,7 @@ public record EngineContext(
     WorkingDirectory workingDirectory,
     UndoLog undoLog,
     TokenPipeline tokenPipeline,
+    LiveCounts liveCounts,
     Executor writerExecutor,
     Executor helperExecutor,
     Executor indexingExecutor,

@@ -7,6 +7,7 @@ import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.FieldStatistics;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.counts.CountView;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
@@ -34,6 +35,7 @@ public final class LeafSnapshot implements EngineSnapshot {
   private final EngineContext context;
   private final long version;
   private final PublishedTotals fieldTotals;
+  private final CountView liveCounts;
   private final long textChangeCount;
   private final long liveDocumentCount;
   private final ReferenceCount references;
@@ -50,6 +52,15 @@ public final class LeafSnapshot implements EngineSnapshot {
     this.context = context;
     this.version = context.undoLog().getPosition();
     this.fieldTotals = fieldTotals;
+    this.liveCounts =
+        new CountView(
+            context.liveCounts(),
+            context.liveCounts().publishVersion(),
+            mapping.getLevels(),
+            fieldTotals.totalsByPartitionOrdinal().keySet(),
+            views.isEmpty()
+                ? Set.of()
+                : views.getFirst().getOmittedFields().idsByFieldOrdinal().keySet());
     this.textChangeCount = textChangeCount;
     long liveCount = 0;
     for (LeafView view : views) {
@@ -67,6 +78,7 @@ public final class LeafSnapshot implements EngineSnapshot {
     this.context = snapshot.context;
     this.version = snapshot.version;
     this.fieldTotals = snapshot.fieldTotals;
+    this.liveCounts = snapshot.liveCounts;
     this.textChangeCount = snapshot.textChangeCount;
     this.liveDocumentCount = snapshot.liveDocumentCount;
     this.references = snapshot.references;
@@ -200,6 +212,11 @@ public final class LeafSnapshot implements EngineSnapshot {
     return field == null
         ? new FieldStatistics(0, 0)
         : fieldTotals.sumPartitions(field.ordinal(), partitions);
+  }
+
+  @Override
+  public CountView findLiveCounts() {
+    return liveCounts;
   }
 
   @Override

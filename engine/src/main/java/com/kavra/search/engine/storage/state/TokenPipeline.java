@@ -49,7 +49,7 @@ public final class TokenPipeline {
   }
 
   /** Runs {@code task} once the documents added so far have their field lengths. */
-  void runAfterTokens(Runnable task) {
+  public void runAfterTokens(Runnable task) {
     termStage.submit(task);
   }
 

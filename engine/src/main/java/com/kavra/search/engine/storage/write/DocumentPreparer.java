@@ -118,10 +118,7 @@ public final class DocumentPreparer {
       return null;
     }
     List<List<FieldValue>> fields = groupByField(parsed);
-    int expectedTokenCount =
-        (int) Math.min(MAX_ORDINARY_TOKEN_COUNT, estimateTokenCount(parsed.values()));
-    DocumentTokens tokens =
-        new DocumentTokens(expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
+    DocumentTokens tokens = createOrdinaryTokens(parsed.values());
     List<OverflowField> overflowFields = new ArrayList<>();
     return tryAnalyzeFields(fields, tokens, overflowFields, version)
         ? createDocument(
@@ -132,6 +129,38 @@ public final class DocumentPreparer {
             tokens.getIndexingBytes() + computeKuromojiBytes(parsed),
             parsed.omittedFieldOrdinals())
         : null;
+  }
+
+  /**
+   * Returns the tokens that a stored document has in {@code fields} under this schema, or null if
+   * those exceed the limits of an ordinary document.
+   */
+  @Nullable DocumentTokens analyzeStoredFields(
+      byte[] source, List<FieldMapping> fields, FeatureVersion version) {
+    BitSet ordinals = new BitSet();
+    fields.forEach(field -> ordinals.set(field.ordinal()));
+    List<FieldValue> values = new ArrayList<>();
+    for (FieldValue value : DocumentParser.parseAccepted(mapping, source, version).values()) {
+      if (ordinals.get(value.field().ordinal())) {
+        values.add(value);
+      }
+    }
+    if (countKuromojiChars(values) > MAX_KUROMOJI_CHAR_COUNT) {
+      return null;
+    }
+    DocumentTokens tokens = createOrdinaryTokens(values);
+    try {
+      groupByField(values).forEach(field -> analyzeField(field, tokens, new ArrayList<>()));
+      return tokens;
+    } catch (TokenLimitException _) {
+      return null;
+    }
+  }
+
+  private static DocumentTokens createOrdinaryTokens(List<FieldValue> values) {
+    int expectedTokenCount = (int) Math.min(MAX_ORDINARY_TOKEN_COUNT, estimateTokenCount(values));
+    return new DocumentTokens(
+        expectedTokenCount, MAX_ORDINARY_TOKEN_COUNT, MAX_ORDINARY_TEXT_BYTES);
   }
 
   /**
@@ -220,7 +249,11 @@ public final class DocumentPreparer {
   }
 
   static List<List<FieldValue>> groupByField(ParsedDocument parsed) {
-    List<FieldValue> values = new ArrayList<>(parsed.values());
+    return groupByField(parsed.values());
+  }
+
+  private static List<List<FieldValue>> groupByField(List<FieldValue> unsortedValues) {
+    List<FieldValue> values = new ArrayList<>(unsortedValues);
     values.sort(BY_FIELD);
     List<List<FieldValue>> fields = new ArrayList<>();
     for (int start = 0, end; start < values.size(); start = end) {

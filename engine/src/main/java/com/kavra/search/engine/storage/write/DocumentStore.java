@@ -16,6 +16,7 @@ import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.column.VersionedBits;
+import com.kavra.search.engine.counts.CountedField;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceDifference;
@@ -62,6 +63,7 @@ public final class DocumentStore {
   private final Runnable freezeListener;
   private DocumentPreparer preparer;
   private DocumentIndexer indexer;
+  private CountUpdater countUpdater;
   private long textChangeCount;
 
   public DocumentStore(
@@ -83,6 +85,7 @@ public final class DocumentStore {
   public void setSchema(IndexSchema schema) {
     preparer = new DocumentPreparer(schema);
     indexer = new DocumentIndexer(context, preparer);
+    countUpdater = new CountUpdater(context, preparer);
     totals.setMapping(schema.mapping());
   }
 
@@ -129,6 +132,7 @@ public final class DocumentStore {
     chunk.addDocument(key, partitionOrdinal, prepared.sourceRecord());
     tokenPipeline.addTokens(chunk, document, prepared.tokens());
     totals.addDocument(chunk, document, 1);
+    countUpdater.addDocument(new CurrentDocument(leaf, document), prepared.tokens());
     if (!prepared.omittedFieldOrdinals().isEmpty()) {
       totals.addOmittedFields(chunk, document, prepared.omittedFieldOrdinals());
     }
@@ -162,6 +166,7 @@ public final class DocumentStore {
     }
     if (current.isLive()) {
       totals.addDocument(current.leaf().getContent(), current.document(), -1);
+      countUpdater.removeDocument(current, totals.getOmittedFields());
       totals.removeOmittedFields(current.leaf().getContent(), current.document());
     } else {
       totals.getOrCreate(current.getPartitionOrdinal()).addTombstone(-1);
@@ -243,11 +248,14 @@ public final class DocumentStore {
   /** Overwrites values that {@link #compareColumns} found updatable. */
   void updateColumns(CurrentDocument current, List<ColumnValue> values, long version, long seqNo) {
     LeafColumns columns = current.leaf().getColumns();
+    List<CountedField> countedFields = countUpdater.beginColumnUpdate(values);
+    countUpdater.countFeatures(countedFields, current, -1);
     for (ColumnValue value : values) {
       requireNonNull(columns.getColumn(value.fieldOrdinal()))
           .update(current.document(), value.value(), value.literalFormat());
       totals.removeOmittedField(current, value.fieldOrdinal());
     }
+    countUpdater.countFeatures(countedFields, current, 1);
     columns.setRevision(current.document(), version, seqNo);
     current.leaf().recordChange(current.document());
   }

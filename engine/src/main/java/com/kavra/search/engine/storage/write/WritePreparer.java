@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * the undo log keeps {@code version}.
  *
  * @param leaves the engine's leaves as of {@code version}, largest first
+ * @param analyzesRemovedDocuments whether a write that removes a document reads its source
  * @param preparedBytes the indexing bytes of the documents prepared so far
  */
 public record WritePreparer(
@@ -40,6 +41,7 @@ public record WritePreparer(
     FeatureVersion entryVersion,
     EngineMemory memory,
     SourceLoader sourceLoader,
+    boolean analyzesRemovedDocuments,
     AtomicLong preparedBytes) {
   /**
    * Bounds the heap of the documents that wait for the writer, which prepares later ones itself.
@@ -52,8 +54,17 @@ public record WritePreparer(
       DocumentPreparer documentPreparer,
       FeatureVersion entryVersion,
       EngineMemory memory,
-      SourceLoader sourceLoader) {
-    this(leaves, version, documentPreparer, entryVersion, memory, sourceLoader, new AtomicLong());
+      SourceLoader sourceLoader,
+      boolean analyzesRemovedDocuments) {
+    this(
+        leaves,
+        version,
+        documentPreparer,
+        entryVersion,
+        memory,
+        sourceLoader,
+        analyzesRemovedDocuments,
+        new AtomicLong());
   }
 
   /**
@@ -85,7 +96,7 @@ public record WritePreparer(
                 leaves.forEach(
                     leaf ->
                         leaf.addReads(
-                            batch, idHashes, version, i -> operations.get(i).patchesSource())))
+                            batch, idHashes, version, i -> readsSource(operations.get(i)))))
         .readRanges();
     locateWrites(writes, idHashes);
     long sum = 0;
@@ -101,6 +112,11 @@ public record WritePreparer(
       }
     }
     return writes;
+  }
+
+  private boolean readsSource(WriteOperation operation) {
+    return operation.patchesSource()
+        || (analyzesRemovedDocuments && operation.columnValues().isEmpty());
   }
 
   /**

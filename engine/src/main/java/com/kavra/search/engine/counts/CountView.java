@@ -1,0 +1,199 @@
+package com.kavra.search.engine.counts;
+
+import com.kavra.search.engine.counts.PartitionLayout.SeparatePartition;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.NestedLevels;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link LiveCounts} as of one snapshot. Thread-safe.
+ *
+ * @param partitionOrdinals a superset of the partitions that have a live document in the snapshot
+ * @param omittedFieldOrdinals the fields that lack values on this replica, which are not counted
+ */
+public record CountView(
+    LiveCounts counts,
+    long version,
+    NestedLevels levels,
+    Set<Integer> partitionOrdinals,
+    Set<Integer> omittedFieldOrdinals) {
+  /** The result for a count that must be scanned. */
+  public static final long UNKNOWN = Long.MIN_VALUE;
+
+  private static final int[] ONLY_MAIN_COLUMN = {1};
+
+  /**
+   * Names one count of a field.
+   *
+   * @param term null for a total
+   * @param isTokenCount whether a total is that of the tokens, and not of the documents
+   */
+  public record Key(CountedField field, @Nullable BytesRef term, boolean isTokenCount) {
+    private int findEntry(FieldCounts counts) {
+      if (term != null) {
+        return counts.findEntry(term);
+      }
+      return isTokenCount ? FieldCounts.TOKEN_COUNT_ENTRY : FieldCounts.DOCUMENT_COUNT_ENTRY;
+    }
+  }
+
+  /**
+   * Returns a reader of the counts in the partitions that {@code filter} accepts, or in all if it
+   * is null. Returns null if the columns do not add up to those partitions.
+   */
+  public @Nullable Reader openReader(@Nullable Predicate<PartitionId> filter) {
+    LiveCounts.State state = counts.readState();
+    if (version < state.layout().firstVersion()) {
+      return null;
+    }
+    if (filter == null) {
+      return new Reader(this, state, computeSigns(state.layout(), true, _ -> true));
+    }
+    List<PartitionId> excluded = new ArrayList<>(0);
+    boolean readsMainColumn = false;
+    for (int ordinal : partitionOrdinals) {
+      if (state.layout().findColumn(ordinal) == PartitionLayout.NO_COLUMN) {
+        PartitionId partition = PartitionId.fromOrdinal(ordinal);
+        if (filter.test(partition)) {
+          readsMainColumn = true;
+        } else {
+          excluded.add(partition);
+        }
+      }
+    }
+    if (readsMainColumn && !excluded.isEmpty()) {
+      counts.separatePartitions(state.layout(), excluded);
+      return null;
+    }
+    return new Reader(this, state, computeSigns(state.layout(), readsMainColumn, filter));
+  }
+
+  private static int[] computeSigns(
+      PartitionLayout layout, boolean readsMainColumn, Predicate<PartitionId> filter) {
+    if (layout.getColumnCount() == 1 && readsMainColumn) {
+      return ONLY_MAIN_COLUMN;
+    }
+    int[] signs = new int[layout.getColumnCount()];
+    signs[PartitionLayout.MAIN_COLUMN] = readsMainColumn ? 1 : 0;
+    for (int columnIndex = 1; columnIndex < signs.length; columnIndex++) {
+      SeparatePartition partition = layout.getPartition(columnIndex);
+      boolean isSelected = filter.test(partition.id);
+      signs[columnIndex] =
+          (isSelected ? 1 : 0) - (readsMainColumn && partition.isInMainColumn ? 1 : 0);
+      if (isSelected != readsMainColumn && !partition.isNeeded) {
+        partition.isNeeded = true;
+      }
+    }
+    return signs;
+  }
+
+  /**
+   * Reads the counts of some partitions. A count is the sum over the columns of {@link #getSign}
+   * times {@link #getCount}. Not thread-safe.
+   */
+  public static final class Reader {
+    private final CountView view;
+    private final LiveCounts.State state;
+    private final int[] signs;
+
+    private Reader(CountView view, LiveCounts.State state, int[] signs) {
+      this.view = view;
+      this.state = state;
+      this.signs = signs;
+    }
+
+    public int getColumnCount() {
+      return signs.length;
+    }
+
+    /** Returns 1, -1, or 0 for a column that this reader does not need. */
+    public int getSign(int columnIndex) {
+      return signs[columnIndex];
+    }
+
+    /** Returns the filter of the partitions that a column counts, or null if it counts all. */
+    public @Nullable Predicate<PartitionId> getPartitionFilter(int columnIndex) {
+      if (columnIndex != PartitionLayout.MAIN_COLUMN) {
+        return state.layout().getPartition(columnIndex).id::equals;
+      }
+      Set<PartitionId> outside = new HashSet<>();
+      for (SeparatePartition partition : state.layout().separatePartitions()) {
+        if (!partition.isInMainColumn) {
+          outside.add(partition.id);
+        }
+      }
+      return outside.isEmpty() ? null : Predicate.not(outside::contains);
+    }
+
+    /** Returns the field with a mapped name, or null if its statistics must always be scanned. */
+    public @Nullable CountedField findField(String name) {
+      FieldCounts counts = state.fields().get(name);
+      CountedField field =
+          counts != null ? counts.getField() : CountedField.resolveName(view.levels, name);
+      if (field != null && !view.omittedFieldOrdinals.isEmpty()) {
+        for (FieldMapping source : field.sources()) {
+          if (view.omittedFieldOrdinals.contains(source.ordinal())) {
+            return null;
+          }
+        }
+      }
+      return field;
+    }
+
+    /** Returns the count of {@code key} in one column, or {@link #UNKNOWN}. */
+    public long getCount(int columnIndex, Key key) {
+      FieldCounts counts = state.fields().get(key.field.name());
+      int entry = counts == null ? FieldCounts.NO_ENTRY : key.findEntry(counts);
+      return counts == null || entry == FieldCounts.NO_ENTRY
+          ? UNKNOWN
+          : counts.getColumn(columnIndex).getCount(entry, view.version);
+    }
+
+    /** Returns the count of {@code key} in this reader's partitions, or {@link #UNKNOWN}. */
+    public long sumCounts(Key key) {
+      long sum = 0;
+      for (int columnIndex = 0; columnIndex < signs.length; columnIndex++) {
+        long count = signs[columnIndex] == 0 ? 0 : getCount(columnIndex, key);
+        if (count == UNKNOWN) {
+          return UNKNOWN;
+        }
+        sum += signs[columnIndex] * count;
+      }
+      return sum;
+    }
+
+    /**
+     * Asks the writer to keep {@code keys} of one field current. A scan is usable only if no
+     * document changed between its snapshot and the first such call.
+     */
+    public void admitKeys(CountedField field, List<Key> keys) {
+      List<BytesRef> terms = new ArrayList<>(keys.size());
+      for (Key key : keys) {
+        if (key.term != null) {
+          terms.add(key.term);
+        }
+      }
+      view.counts.admitTerms(state.layout(), field, terms);
+    }
+
+    /** Records what a scan of a column's partitions has found for {@code key}. */
+    public void setCount(int columnIndex, Key key, long count) {
+      view.counts.updateField(
+          state.layout(),
+          key.field.name(),
+          counts -> {
+            int entry = key.findEntry(counts);
+            if (entry != FieldCounts.NO_ENTRY) {
+              counts.getColumn(columnIndex).setCount(entry, view.version, count);
+            }
+          });
+    }
+  }
+}
