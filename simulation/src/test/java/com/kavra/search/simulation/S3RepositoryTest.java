@@ -49,7 +49,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The contract of a repository, and failed requests, against a SeaweedFS process. */
 @EnabledIf("com.kavra.search.testing.SeaweedFs#shouldRunTests")
@@ -73,6 +75,11 @@ final class S3RepositoryTest extends RepositoryContract {
     @Override
     public long getSizeBytes() {
       return bytes.length;
+    }
+
+    @Override
+    public byte[] computeMd5(long offset, long length) throws IOException {
+      return Md5Utils.computeMD5Hash(openRange(offset, length));
     }
 
     @Override
@@ -206,6 +213,44 @@ final class S3RepositoryTest extends RepositoryContract {
       assertThat(Arrays.mismatch(input.readAllBytes(), bytes)).isEqualTo(-1);
     }
     assertThat(faults).isEmpty();
+  }
+
+  @Test
+  void everyUploadHasTheChecksumThatObjectLockRequires() throws IOException {
+    proxy.setFaultSelector(
+        request -> request.startsWith("PUT") ? Fault.CHECKSUM_REQUIRED : Fault.NONE);
+
+    repository.createRepository();
+    createSnapshot("a");
+    openStore("proxied").writeBlob("large", new ArraySource(new byte[6 << 20]));
+
+    assertRestorable("a");
+    assertThat(openStore("direct").hasBlob("large")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET .*uploads.*, s3:ListBucketMultipartUploads",
+    "GET .*list-type.*, s3:ListBucket",
+    "DELETE .*uploadId.*, s3:AbortMultipartUpload",
+    "DELETE [^?]*, s3:DeleteObject",
+    "PUT .*, s3:PutObject"
+  })
+  void registrationNamesAMissingPermission(String deniedRequest, String permission) {
+    proxy.setFaultSelector(
+        request -> request.matches(deniedRequest) ? Fault.FORBIDDEN : Fault.NONE);
+
+    assertThatThrownBy(repository::createRepository).hasMessageEndingWith(permission);
+  }
+
+  @Test
+  void deletionFreesBlobsWithoutThePermissionToListUploads() throws IOException {
+    createSnapshot("a");
+    proxy.setFaultSelector(request -> request.contains("uploads") ? Fault.FORBIDDEN : Fault.NONE);
+
+    assertThatThrownBy(() -> repository.deleteSnapshots(List.of("a"), List.of()))
+        .hasMessageEndingWith("s3:ListBucketMultipartUploads");
+    assertThat(openStore("direct").listBlobs("kavra-blobs")).isEmpty();
   }
 
   @Test

@@ -45,6 +45,8 @@ public final class FaultyHttpProxy implements AutoCloseable {
     REQUEST_TIMEOUT,
     /** A 200 with an error in its body, as for a completion that fails after its headers. */
     LATE_ERROR,
+    /** A 400 unless the request has a {@code Content-MD5}, as in a bucket with Object Lock. */
+    CHECKSUM_REQUIRED,
     /** No response. */
     TIMEOUT,
     /** The request takes effect, and the client receives a 500. */
@@ -104,6 +106,13 @@ public final class FaultyHttpProxy implements AutoCloseable {
       case BAD_GATEWAY -> sendError(exchange, 502, "BadGateway");
       case REQUEST_TIMEOUT -> sendError(exchange, 400, "RequestTimeout");
       case LATE_ERROR -> sendError(exchange, 200, "InternalError");
+      case CHECKSUM_REQUIRED -> {
+        if (exchange.getRequestHeaders().containsKey("Content-MD5")) {
+          relayResponse(exchange, forwardRequest(exchange, body), 1);
+        } else {
+          sendError(exchange, 400, "InvalidRequest");
+        }
+      }
       case TIMEOUT -> {
         return;
       }

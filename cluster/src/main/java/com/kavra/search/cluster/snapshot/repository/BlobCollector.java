@@ -4,6 +4,7 @@ import com.kavra.search.cluster.metadata.CorruptStateException;
 import com.kavra.search.cluster.snapshot.store.BlobInfo;
 import com.kavra.search.cluster.snapshot.store.UploadResource;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +41,18 @@ final class BlobCollector {
   }
 
   void deleteUnusedBlobs() throws IOException {
-    List<UploadResource> resources = repository.store.listUploadResources(RepositoryPaths.BLOBS);
+    List<UploadResource> resources;
+    try {
+      resources = repository.store.listUploadResources(RepositoryPaths.BLOBS);
+    } catch (AccessDeniedException e) {
+      // Finished blobs are nearly all the space, and their deletion needs other permissions.
+      deleteBlobsAndUploads(List.of());
+      throw e;
+    }
+    deleteBlobsAndUploads(resources);
+  }
+
+  private void deleteBlobsAndUploads(List<UploadResource> resources) throws IOException {
     List<BlobInfo> blobs = repository.store.listBlobs(RepositoryPaths.BLOBS);
     Listing listing;
     do {

@@ -2,9 +2,12 @@ package com.kavra.search.cluster.snapshot.repository;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.google.common.util.concurrent.RateLimiter;
 import com.kavra.search.cluster.snapshot.store.BlobSource;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -17,6 +20,7 @@ import java.util.zip.CRC32C;
  */
 final class CopyMeter {
   private static final int MIN_CHUNK_BYTES = 1 << 10;
+  private static final int DIGEST_CHUNK_BYTES = 64 << 10;
 
   private final RateLimiter rateLimiter;
   private final StallDetector stallDetector;
@@ -73,6 +77,23 @@ final class CopyMeter {
       @Override
       public void recordProgress() {
         stallDetector.recordProgress();
+      }
+
+      @Override
+      public byte[] computeMd5(long offset, long length) throws IOException {
+        @SuppressWarnings("deprecation") // S3 prescribes MD5.
+        Hasher hasher = Hashing.md5().newHasher();
+        ByteBuffer buffer = ByteBuffer.allocate(DIGEST_CHUNK_BYTES);
+        for (long position = offset; position < offset + length; position += buffer.limit()) {
+          buffer.clear().limit((int) Math.min(DIGEST_CHUNK_BYTES, offset + length - position));
+          if (file.read(buffer, position) < 0) {
+            throw new EOFException(
+                "the file ends at %d of %d bytes".formatted(position, sizeBytes));
+          }
+          hasher.putBytes(buffer.flip());
+          stallDetector.recordProgress();
+        }
+        return hasher.hash().asBytes();
       }
 
       @Override

@@ -43,7 +43,10 @@ record S3Catalog(S3BlobStore store) implements SnapshotCatalog {
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** Refuses the layout of {@link FileCatalog}, and a service that ignores conditions of writes. */
+  /**
+   * Refuses the layout of {@link FileCatalog}, missing permissions, and a service that ignores
+   * conditions of writes.
+   */
   @Override
   public void createRepository() throws IOException {
     store.writeMarker(ROOT_MARKER);
@@ -51,6 +54,7 @@ record S3Catalog(S3BlobStore store) implements SnapshotCatalog {
         || store.compareAndWrite(ROOT_MARKER, '"' + "0".repeat(32) + '"', new byte[0])) {
       throw new IOException("the service ignores If-None-Match or If-Match in PutObject");
     }
+    store.checkDeletionPermissions(RepositoryPaths.BLOBS);
     for (BlobInfo blob : store.listBlobs(SNAPSHOTS)) {
       if (!blob.path().equals(getManifestPath(RepositoryPaths.getSnapshotId(blob.path())))) {
         throw new IOException(

@@ -4,9 +4,11 @@ import com.kavra.search.model.cluster.RepositoryInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -24,13 +26,22 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Blobs as the objects under one prefix of an S3 bucket. Every request may be sent repeatedly. */
 public final class S3BlobStore implements BlobStore {
   private static final int MAX_PART_COUNT = 10_000;
   private static final int PAGE_KEY_COUNT = 1000;
+  private static final int FORBIDDEN = 403;
   private static final int NOT_FOUND = 404;
   private static final int PRECONDITION_FAILED = 412;
+
+  private static final String LIST_PERMISSION = "s3:ListBucket";
+  private static final String LIST_UPLOADS_PERMISSION = "s3:ListBucketMultipartUploads";
+  private static final String GET_PERMISSION = "s3:GetObject";
+  private static final String PUT_PERMISSION = "s3:PutObject";
+  private static final String DELETE_PERMISSION = "s3:DeleteObject";
+  private static final String ABORT_PERMISSION = "s3:AbortMultipartUpload";
 
   /** A socket has no write timeout, so this frees a thread whose peer has stopped reading. */
   private static final AwsRequestOverrideConfiguration UPLOAD_TIMEOUT =
@@ -85,7 +96,7 @@ public final class S3BlobStore implements BlobStore {
                         .prefix(keyPrefix + directory + "/"))
             .iterator();
     while (pages.hasNext()) {
-      for (var object : callService(directory, pages::next).contents()) {
+      for (var object : callService(directory, LIST_PERMISSION, pages::next).contents()) {
         blobs.add(
             new BlobInfo(
                 getPath(object.key()), object.size(), object.lastModified().toEpochMilli()));
@@ -103,7 +114,8 @@ public final class S3BlobStore implements BlobStore {
                 request -> request.bucket(bucket).prefix(keyPrefix + directory + "/"))
             .uploads();
     List<UploadResource> resources = new ArrayList<>();
-    for (var upload : callService(directory, () -> uploads.stream().toList())) {
+    for (var upload :
+        callService(directory, LIST_UPLOADS_PERMISSION, () -> uploads.stream().toList())) {
       String path = getPath(upload.key());
       resources.add(new UploadResource(path, () -> abortUpload(path, upload.uploadId())));
     }
@@ -120,6 +132,7 @@ public final class S3BlobStore implements BlobStore {
       var response =
           callService(
               path,
+              GET_PERMISSION + " and " + LIST_PERMISSION,
               () -> client.headObject(request -> request.bucket(bucket).key(keyPrefix + path)));
       return Optional.of(new ObjectVersion(response.eTag(), response.contentLength()));
     } catch (NoSuchFileException _) {
@@ -133,6 +146,7 @@ public final class S3BlobStore implements BlobStore {
         offset ->
             callService(
                 path,
+                GET_PERMISSION,
                 () ->
                     client.getObject(
                         request ->
@@ -146,6 +160,7 @@ public final class S3BlobStore implements BlobStore {
   public byte[] readPrefix(String path, int maxLength) throws IOException {
     return callService(
             path,
+            GET_PERMISSION,
             () ->
                 client.getObjectAsBytes(
                     request ->
@@ -158,7 +173,12 @@ public final class S3BlobStore implements BlobStore {
 
   @Override
   public void writeMarker(String path) throws IOException {
-    callService(path, () -> client.putObject(preparePut(path).build(), RequestBody.empty()));
+    callService(
+        path,
+        PUT_PERMISSION,
+        () ->
+            client.putObject(
+                preparePut(path, Md5Utils.md5AsBase64(new byte[0])).build(), RequestBody.empty()));
   }
 
   /**
@@ -169,12 +189,13 @@ public final class S3BlobStore implements BlobStore {
   public boolean compareAndWrite(String path, @Nullable String expectedEntityTag, byte[] content)
       throws IOException {
     PutObjectRequest request =
-        preparePut(path)
+        preparePut(path, Md5Utils.md5AsBase64(content))
             .ifMatch(expectedEntityTag)
             .ifNoneMatch(expectedEntityTag == null ? "*" : null)
             .build();
     return callService(
         path,
+        PUT_PERMISSION + " and " + GET_PERMISSION,
         () -> {
           try {
             client.putObject(request, RequestBody.fromBytes(content));
@@ -195,12 +216,15 @@ public final class S3BlobStore implements BlobStore {
     long sizeBytes = source.getSizeBytes();
     callService(
         path,
+        PUT_PERMISSION,
         () ->
             sizeBytes > minPartBytes
                 ? uploadParts(keyPrefix + path, source)
                 : client
                     .putObject(
-                        preparePut(path).overrideConfiguration(UPLOAD_TIMEOUT).build(),
+                        preparePut(path, computeContentMd5(source, 0, sizeBytes))
+                            .overrideConfiguration(UPLOAD_TIMEOUT)
+                            .build(),
                         createBody(source, 0, sizeBytes))
                     .eTag());
   }
@@ -208,7 +232,23 @@ public final class S3BlobStore implements BlobStore {
   @Override
   public void deleteBlob(String path) throws IOException {
     callService(
-        path, () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + path)));
+        path,
+        DELETE_PERMISSION,
+        () -> client.deleteObject(request -> request.bucket(bucket).key(keyPrefix + path)));
+  }
+
+  /** Throws if the credentials lack a permission that only the deletion of a snapshot needs. */
+  public void checkDeletionPermissions(String directory) throws IOException {
+    var _ = listUploadResources(directory);
+    String absentPath = directory + "/permission-check";
+    deleteBlob(absentPath);
+    try {
+      abortUpload(absentPath, "absent");
+    } catch (AccessDeniedException e) {
+      throw e;
+    } catch (IOException _) {
+      // Services answer an unknown upload id with different errors.
+    }
   }
 
   /** Returns the entity tag of the object. */
@@ -220,6 +260,8 @@ public final class S3BlobStore implements BlobStore {
     List<CompletedPart> parts = new ArrayList<>();
     for (long offset = 0; offset < sizeBytes; offset += partBytes) {
       int partNumber = parts.size() + 1;
+      long length = Math.min(partBytes, sizeBytes - offset);
+      String contentMd5 = computeContentMd5(source, offset, length);
       var response =
           client.uploadPart(
               request ->
@@ -228,8 +270,9 @@ public final class S3BlobStore implements BlobStore {
                       .key(key)
                       .uploadId(uploadId)
                       .partNumber(partNumber)
+                      .contentMD5(contentMd5)
                       .overrideConfiguration(UPLOAD_TIMEOUT),
-              createBody(source, offset, Math.min(partBytes, sizeBytes - offset)));
+              createBody(source, offset, length));
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(response.eTag()).build());
     }
     return client
@@ -252,6 +295,7 @@ public final class S3BlobStore implements BlobStore {
     try {
       callService(
           path,
+          ABORT_PERMISSION,
           () ->
               client.abortMultipartUpload(
                   request -> request.bucket(bucket).key(keyPrefix + path).uploadId(uploadId)));
@@ -260,8 +304,17 @@ public final class S3BlobStore implements BlobStore {
     }
   }
 
-  private PutObjectRequest.Builder preparePut(String path) {
-    return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + path);
+  /** A bucket with Object Lock refuses an upload without a checksum. */
+  private PutObjectRequest.Builder preparePut(String path, String contentMd5) {
+    return PutObjectRequest.builder().bucket(bucket).key(keyPrefix + path).contentMD5(contentMd5);
+  }
+
+  private static String computeContentMd5(BlobSource source, long offset, long length) {
+    try {
+      return Base64.getEncoder().encodeToString(source.computeMd5(offset, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static RequestBody createBody(BlobSource source, long offset, long length) {
@@ -274,16 +327,23 @@ public final class S3BlobStore implements BlobStore {
   }
 
   /** Omits the service's own error message, also as a cause, because it may quote credentials. */
-  private <T> T callService(String path, Supplier<T> request) throws IOException {
+  private <T> T callService(String path, String permission, Supplier<T> request)
+      throws IOException {
     progressListener.run();
     try {
       return sendWithCurrentCredentials(request);
     } catch (NoSuchKeyException | NoSuchUploadException e) {
       throw new NoSuchFileException(formatLocation(path));
     } catch (AwsServiceException e) {
-      throw new IOException(
-          "%s: the service answered with status %d and error code [%s]"
-              .formatted(formatLocation(path), e.statusCode(), e.awsErrorDetails().errorCode()));
+      String reason =
+          "the service answered with status %d and error code [%s]"
+              .formatted(e.statusCode(), e.awsErrorDetails().errorCode());
+      throw e.statusCode() == FORBIDDEN
+          ? new AccessDeniedException(
+              formatLocation(path),
+              null,
+              reason + "; the request needs valid credentials with " + permission)
+          : new IOException(formatLocation(path) + ": " + reason);
     } catch (SdkException | UncheckedIOException e) {
       throw new IOException(formatLocation(path) + ": " + e.getMessage());
     }

@@ -75,7 +75,7 @@ public final class S3Clients implements AutoCloseable {
         .region(Region.of(settings.region()))
         .forcePathStyle(settings.pathStyleAccess())
         .credentialsProvider(requireNonNull(credentialsBySettings.get(settings)))
-        // Not every S3 service has trailing checksums. A snapshot stores its own for each blob.
+        // Not every S3 service has trailing checksums. Each upload has a Content-MD5 instead.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .httpClientBuilder(
