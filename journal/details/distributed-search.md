@@ -125,8 +125,6 @@ A coordinator caches counts for the text change counts and the map version that 
 shards' change counts, so a search that used the cache and read another state runs again. So the cache is unused for 250 ms after a change. Updates of numbers, dates and booleans keep the cache.
 [The journal](../statistics-of-the-documents.md) has the reasons and the cost.
 
-Until feature version 5 is finalized, nodes use the [versions](../statistics.md) of release 0.4.0, which lag behind writes.
-
 ### Paging
 
 Pages with no write between them agree, whichever nodes serve them. After a write, a hit near the page boundary can be repeated or skipped.

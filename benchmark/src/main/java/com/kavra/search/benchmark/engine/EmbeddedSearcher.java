@@ -8,7 +8,6 @@ import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.ShardLimits;
-import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.AggregationResult;
@@ -41,7 +40,7 @@ final class EmbeddedSearcher {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final SearchCache cache = SearchCache.createDefault();
-  private final SnapshotSearcher searcher = new LeafSearcher(cache);
+  private final LeafSearcher searcher = new LeafSearcher(cache);
   private final Map<StatisticsKey, Long> statistics = new HashMap<>();
 
   private final int shardCount;

@@ -84,11 +84,11 @@ public final class FeatureBenchCommand implements Callable<Integer> {
             .filter(Feature::isShardSearch)
             .toList();
     FeatureRequests requests = new FeatureRequests(listings, corpus.createSearches(), corpus.seed);
-    SnapshotSearcher searcher = new LeafSearcher(SearchCache.createDefault());
+    LeafSearcher searcher = new LeafSearcher(SearchCache.createDefault());
     try (EmbeddedShard shard =
         EmbeddedShard.openLoaded(corpus.directory, listings, EmbeddedShard.SETTINGS)) {
       EngineSnapshot snapshot = shard.createSnapshot();
-      CountTable.Builder builder = new CountTable.Builder(Long.MAX_VALUE);
+      CountTable.Builder builder = new CountTable.Builder();
       searcher.visitStatistics(
           EmbeddedShard.SCHEMA, snapshot, SearchScope.ALL_PARTITIONS, builder::addCount);
       CountTable statistics = builder.build();

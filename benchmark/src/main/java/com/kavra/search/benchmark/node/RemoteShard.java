@@ -60,7 +60,6 @@ final class RemoteShard {
     statistics =
         new StatisticsService(
             environment,
-            dispatcher,
             new ReadServer(
                 transport, environment.executor(), scheduler, environment.mapSource(), _ -> null));
     plan = dispatcher.getPlan(map, map.getIndices().iterator().next());

@@ -57,7 +57,7 @@ public final class SearchService implements SearchCoordinator {
             environment.scheduler(),
             environment.mapSource(),
             replicas);
-    statistics = new StatisticsService(environment, dispatcher, server);
+    statistics = new StatisticsService(environment, server);
     queries = new QueryService(environment, dispatcher, server, statistics);
     gets = new GetService(dispatcher, server, new RetentionCheck(environment.tombstoneRetention()));
     changeFeed = new ChangeFeed(dispatcher, server);

@@ -55,7 +55,11 @@ public final class LeafSearcher implements SnapshotSearcher {
                     .mapResult(fuzzyTerms -> new KeyCounts(counts.values(), fuzzyTerms)));
   }
 
-  @Override
+  /**
+   * Passes every statistic of every text field to {@code visitor} once, with the value that {@link
+   * #startStatistics} gives. Terms come in the order of their bytes, except those with frequency 0.
+   * Reads all postings, and does not yield. Benchmarks of one shard take their weights from it.
+   */
   public void visitStatistics(
       IndexSchema schema,
       EngineSnapshot snapshot,

@@ -8,9 +8,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.statistics.KeyCounts;
 import com.kavra.search.model.PartitionId;
-import com.kavra.search.model.mapping.IndexSchema;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -28,17 +26,6 @@ public interface SnapshotSearcher {
     return startStatistics(keys, snapshot, partitions)
         .mapResult(table -> KeyCounts.fromTable(keys, table));
   }
-
-  /**
-   * Passes every statistic of every text field to {@code visitor} once, with the value that {@link
-   * #startStatistics} gives. Terms come in the order of their bytes, except those with frequency 0.
-   * Reads all postings, and does not yield.
-   */
-  void visitStatistics(
-      IndexSchema schema,
-      EngineSnapshot snapshot,
-      Predicate<PartitionId> partitions,
-      ObjLongConsumer<StatisticsKey> visitor);
 
   /**
    * Finds the best hits, counts hits and aggregates. Every hit has source ordinal 0.

@@ -180,7 +180,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
 
   @Override
   public CountTable getResult() {
-    CountTable.Builder table = new CountTable.Builder(Long.MAX_VALUE);
+    CountTable.Builder table = new CountTable.Builder();
     for (int i = 0; i < values.length; i++) {
       if (values[i] > 0) {
         table.addCount(keys.get(i), values[i]);

@@ -63,7 +63,7 @@ class SearchPropertyTest {
   private SplittableRandom random;
   private RandomDocuments generator;
   private SearchCache cache;
-  private SnapshotSearcher searcher;
+  private LeafSearcher searcher;
 
   @ParameterizedTest
   @CsvSource({"1, 40, 5", "2, 200, 16", "3, 200, 100", "4, 1500, 200"})

@@ -45,6 +45,7 @@ record NodeStatistics(
    *
    * @param shardCpuNanos the CPU time of query and fetch tasks on this node's replicas
    * @param classes by the names {@code simple} and {@code expensive}
+   * @param statisticsVersions always 0; release 0.5.0 expects it in this message
    */
   record Search(
       long shardCpuNanos,

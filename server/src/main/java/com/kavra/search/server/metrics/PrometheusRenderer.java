@@ -152,9 +152,7 @@ final class PrometheusRenderer {
         .addCounter(
             "exact_rounds",
             "Rounds that counted terms on the shards",
-            reads -> reads.exactStatisticsRounds())
-        .addCounter(
-            "versions", "Statistics versions installed", reads -> reads.statisticsVersions());
+            reads -> reads.exactStatisticsRounds());
     new Family<>("kavra_search_cache_", Map.of(Labels.EMPTY, search.cache()))
         .addCounter("hits", "Lookups that found an entry", Cache::hits)
         .addCounter("misses", "Lookups that found none", Cache::misses)

@@ -123,7 +123,7 @@ public record StatisticsCollector(
         fanOut.followUps().sum(),
         searches.getOpenReadCount(),
         searches.getStatistics().getExactRoundCount(),
-        searches.getStatistics().getInstalledVersionCount(),
+        /* statisticsVersions= */ 0,
         new NodeStatistics.Cache(
             cacheUsage.hitCount(),
             cacheUsage.missCount(),

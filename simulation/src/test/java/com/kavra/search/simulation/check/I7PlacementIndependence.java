@@ -43,7 +43,7 @@ final class I7PlacementIndependence extends Checker {
   void checkSettledState() {
     List<List<ScoredId>> pages = searchEveryNode();
     if (Set.copyOf(pages).size() > 1) {
-      // A write with an unknown outcome, or a new statistics version, may have just arrived.
+      // A write with an unknown outcome may have just arrived.
       cluster.getSimulator().runFor(QUIET_PERIOD);
       pages = searchEveryNode();
     }

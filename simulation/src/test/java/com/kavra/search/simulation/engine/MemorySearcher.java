@@ -16,14 +16,12 @@ import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.job.JobCursor;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -45,26 +43,12 @@ public final class MemorySearcher implements SnapshotSearcher {
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
     return createTask(
         () -> {
-          CountTable.Builder table = new CountTable.Builder(Long.MAX_VALUE);
+          CountTable.Builder table = new CountTable.Builder();
           ALL_KEYS.stream()
               .filter(keys::contains)
               .forEach(key -> table.addCount(key, countDocuments(key, snapshot, partitions)));
           return table.build();
         });
-  }
-
-  @Override
-  public void visitStatistics(
-      IndexSchema schema,
-      EngineSnapshot snapshot,
-      Predicate<PartitionId> partitions,
-      ObjLongConsumer<StatisticsKey> visitor) {
-    for (StatisticsKey key : ALL_KEYS) {
-      long count = countDocuments(key, snapshot, partitions);
-      if (count > 0 || key.term().isEmpty()) {
-        visitor.accept(key, count);
-      }
-    }
   }
 
   @Override

@@ -197,7 +197,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             scope,
             plan,
             compiled.getStatisticsKeys(),
-            /* mayUseVersion= */ repeatCount < MAX_REPEAT_COUNT)
+            /* mayUseCache= */ repeatCount < MAX_REPEAT_COUNT)
         .thenApply(
             values -> {
               for (UsedStatistics pinned : target.pinnedStatistics()) {
@@ -244,7 +244,6 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()
-        .thenCompose(results -> awaitSchedules(scope, indices).thenApply(_ -> results))
         .thenCompose(
             results -> {
               DistinctReplicas replicas = target.findDistinctReplicas();
@@ -277,16 +276,6 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     context.recordRepeatedRequest();
     context.scope().discardAttempt();
     return runPhases(context.scope(), map);
-  }
-
-  private CompletableFuture<?> awaitSchedules(ReadScope scope, List<SearchedIndex> indices) {
-    CompletableFuture<Void> validity = completedFuture(null);
-    for (SearchedIndex index : indices) {
-      if (pointInTime == null && index.statistics().values().length > 0) {
-        validity = validity.thenCompose(_ -> statistics.awaitSchedule(scope, index.getIndexId()));
-      }
-    }
-    return validity;
   }
 
   /** Returns whether the search used the statistics of the state that it has read. */

@@ -42,7 +42,6 @@ final class ExactStatistics {
   private final LongSupplier nanoClock;
   private final Map<IndexId, TextState> lastStates = new ConcurrentHashMap<>();
 
-  /** Negative, because the cache also holds values of versions, whose numbers are positive. */
   private final AtomicLong lastStateNumber = new AtomicLong();
 
   /**
@@ -81,7 +80,7 @@ final class ExactStatistics {
     int[] missingIndexes =
         IntStream.range(0, values.length).filter(i -> values[i] == CountTable.UNKNOWN).toArray();
     SearchStatistics statistics =
-        new SearchStatistics(values, null, missingIndexes.length < values.length ? state : null);
+        new SearchStatistics(values, missingIndexes.length < values.length ? state : null);
     if (missingIndexes.length == 0) {
       return completedFuture(statistics);
     }
@@ -116,7 +115,7 @@ final class ExactStatistics {
       lastStates.put(
           indexId,
           new TextState(
-              lastStateNumber.decrementAndGet(),
+              lastStateNumber.incrementAndGet(),
               mapSupplier.get().getVersion(),
               state.textChangeCounts(),
               nanoClock.getAsLong() + (lastState == null ? 0 : MIN_STABLE_NANOS)));

@@ -37,9 +37,7 @@ final class ExactStatisticsTest {
   void startServices() {
     cluster.shards.forEach(shard -> shard.documentCount = 1_000_000);
     for (ReadNode node : cluster.nodes) {
-      services.put(
-          node,
-          new StatisticsService(node.createEnvironment(searcher), node.dispatcher, node.server));
+      services.put(node, new StatisticsService(node.createEnvironment(searcher), node.server));
     }
     searcher.tokenCount = 100;
   }
@@ -235,7 +233,7 @@ final class ExactStatisticsTest {
             scope,
             node.dispatcher.getPlan(map, map.getIndex(ReadCluster.INDEX_ID)),
             List.of(FakeSearcher.TOKEN_COUNT_KEY),
-            /* mayUseVersion= */ true);
+            /* mayUseCache= */ true);
   }
 
   private void movePartition(PartitionId partition, FakeShard target) {

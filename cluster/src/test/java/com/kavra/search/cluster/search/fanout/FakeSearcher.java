@@ -14,7 +14,6 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.PartitionId;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -51,7 +49,6 @@ final class FakeSearcher implements SnapshotSearcher {
 
   int diskReadCount;
   long tokenCount;
-  int statisticsScanCount;
 
   final List<SearchScope> searchedScopes = new ArrayList<>();
 
@@ -133,24 +130,10 @@ final class FakeSearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<CountTable> startStatistics(
       List<StatisticsKey> keys, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
-    CountTable.Builder table = new CountTable.Builder(1 << 20);
-    visitCounts(table::addCount);
+    CountTable.Builder table = new CountTable.Builder();
+    table.addCount(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, "title", ""), 1);
+    table.addCount(TOKEN_COUNT_KEY, tokenCount);
     return ResumableTask.fromStep(table::build);
-  }
-
-  @Override
-  public void visitStatistics(
-      IndexSchema schema,
-      EngineSnapshot snapshot,
-      Predicate<PartitionId> partitions,
-      ObjLongConsumer<StatisticsKey> visitor) {
-    statisticsScanCount++;
-    visitCounts(visitor);
-  }
-
-  private void visitCounts(ObjLongConsumer<StatisticsKey> visitor) {
-    visitor.accept(new StatisticsKey(StatisticsKey.Kind.DOCUMENT_COUNT, "title", ""), 1);
-    visitor.accept(TOKEN_COUNT_KEY, tokenCount);
   }
 
   @Override

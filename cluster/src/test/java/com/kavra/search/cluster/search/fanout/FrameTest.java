@@ -59,7 +59,7 @@ class FrameTest {
               environment,
               node.dispatcher,
               node.server,
-              new StatisticsService(environment, node.dispatcher, node.server));
+              new StatisticsService(environment, node.server));
     }
     // The coordinator learns the sizes of the index and of its documents.
     cluster.simulator.waitFor(startSearch(10));

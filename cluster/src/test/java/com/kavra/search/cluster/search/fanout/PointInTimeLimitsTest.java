@@ -44,7 +44,7 @@ final class PointInTimeLimitsTest {
               environment,
               node.dispatcher,
               node.server,
-              new StatisticsService(environment, node.dispatcher, node.server));
+              new StatisticsService(environment, node.server));
       // It prefers its own replica of the shard, so all points in time share that.
       coordinator = node.id.equals(shard.location.replicas().getFirst()) ? service : coordinator;
     }

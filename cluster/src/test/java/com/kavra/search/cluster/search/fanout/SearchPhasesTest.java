@@ -66,7 +66,7 @@ class SearchPhasesTest {
               environment,
               node.dispatcher,
               node.server,
-              new StatisticsService(environment, node.dispatcher, node.server));
+              new StatisticsService(environment, node.server));
     }
   }
 

@@ -14,14 +14,13 @@ class CountCacheTest {
   private static final int WORD_LENGTH = 250;
 
   @Test
-  void fuzzyWordsOfAllVersionsShareOneLimit() {
+  void fuzzyWordsOfAllIndicesShareOneLimit() {
     CountCache cache = new CountCache(MAX_BYTES);
     long cachedCount = 0;
 
     for (int number = 1; number <= 100; number++) {
-      StatisticsVersion version =
-          new StatisticsVersion(new IndexId(number), 1, CorpusSummary.EMPTY);
-      IntStream.range(0, 20).forEach(word -> version.getValue(createKey(word), cache));
+      IndexId indexId = new IndexId(number);
+      IntStream.range(0, 20).forEach(word -> cache.putValue(indexId, 1, createKey(word), 1));
     }
     for (int number = 1; number <= 100; number++) {
       IndexId indexId = new IndexId(number);

@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.statistics;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.codec.BinaryReader;
@@ -12,19 +11,15 @@ import com.kavra.search.model.codec.Codec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongBinaryOperator;
-import java.util.stream.LongStream;
 import org.apache.lucene.util.BytesRef;
 
 /**
  * The values of {@link StatisticsKey}s over some documents. Tables of disjoint documents add up.
  *
- * <p>The size is bounded by dropping the rarest terms. The table then answers {@link #UNKNOWN}
- * where it cannot give the exact value. A frequency of 0 is given as 1, which has the same score.
- * Immutable.
+ * <p>A frequency of 0 is given as 1, which has the same score. Immutable.
  */
 public final class CountTable {
-  /** The value of a key that depends on a dropped term. */
+  /** Stands for a count that is not known. No table has it. */
   public static final long UNKNOWN = -1;
 
   public static final CountTable EMPTY = new CountTable(Map.of());
@@ -41,17 +36,13 @@ public final class CountTable {
           tokenCount + other.tokenCount,
           terms.add(other.terms));
     }
-
-    FieldCounts withTerms(TermCounts newTerms) {
-      return new FieldCounts(documentCount, tokenCount, newTerms);
-    }
   }
 
   private CountTable(Map<String, FieldCounts> fields) {
     this.fields = new HashMap<>(fields);
   }
 
-  /** Returns the value of {@code key}, or {@link #UNKNOWN}. A fuzzy key can take a millisecond. */
+  /** Returns the value of {@code key}. A fuzzy key can take a millisecond. */
   public long getValue(StatisticsKey key) {
     FieldCounts field = fields.getOrDefault(key.field(), FieldCounts.EMPTY);
     return switch (key.kind()) {
@@ -104,73 +95,6 @@ public final class CountTable {
     return new CountTable(sums);
   }
 
-  /**
-   * Drops the terms rarer than {@code minCount}, and the rarest terms of the largest fields until
-   * the rest fit {@code maxBytes}.
-   */
-  public CountTable dropRareTerms(long minCount, long maxBytes) {
-    long maxFieldBytes =
-        computeMaxFieldBytes(
-            fields.values().stream().mapToLong(field -> field.terms().getMemoryBytes()), maxBytes);
-    return new CountTable(
-        Maps.transformValues(
-            fields,
-            field -> field.withTerms(field.terms().dropRareTerms(minCount, maxFieldBytes))));
-  }
-
-  /**
-   * Returns this table with the values of {@code previous} wherever they are nearly the same. Most
-   * queries then keep their exact scores, and so their cached rankings.
-   *
-   * @param tolerance the permitted relative error of a field's totals and of a term's weight
-   */
-  public CountTable retainSimilarValues(CountTable previous, double tolerance) {
-    Map<String, FieldCounts> selected = new HashMap<>(fields);
-    previous.fields.forEach(
-        (name, previousField) ->
-            selected.computeIfPresent(
-                name, (_, field) -> retainSimilarCounts(field, previousField, tolerance)));
-    return new CountTable(selected);
-  }
-
-  private static FieldCounts retainSimilarCounts(
-      FieldCounts field, FieldCounts previous, double tolerance) {
-    if (!isSimilar((double) field.documentCount(), (double) previous.documentCount(), tolerance)
-        || !isSimilar((double) field.tokenCount(), (double) previous.tokenCount(), tolerance)) {
-      return field;
-    }
-    LongBinaryOperator selector =
-        (count, previousCount) ->
-            isSimilar(
-                    Bm25.computeIdf(count, field.documentCount()),
-                    Bm25.computeIdf(previousCount, previous.documentCount()),
-                    tolerance)
-                ? previousCount
-                : count;
-    return previous.withTerms(field.terms().selectCounts(previous.terms(), selector));
-  }
-
-  private static boolean isSimilar(double value, double previousValue, double tolerance) {
-    return Math.abs(value - previousValue) <= tolerance * value;
-  }
-
-  /**
-   * Returns the highest limit for each of {@code fieldBytes} that keeps their sum in {@code
-   * maxBytes}.
-   */
-  private static long computeMaxFieldBytes(LongStream fieldBytes, long maxBytes) {
-    long[] sortedBytes = fieldBytes.sorted().toArray();
-    long remainingBytes = maxBytes;
-    for (int i = 0; i < sortedBytes.length; i++) {
-      long evenShare = remainingBytes / (sortedBytes.length - i);
-      if (sortedBytes[i] > evenShare) {
-        return evenShare;
-      }
-      remainingBytes -= sortedBytes[i];
-    }
-    return maxBytes;
-  }
-
   private static void write(BinaryWriter writer, CountTable table) {
     writer.writeVarInt(table.fields.size());
     table.fields.forEach(
@@ -194,20 +118,14 @@ public final class CountTable {
     return new CountTable(fields);
   }
 
-  /** Builds a table of at most {@code maxBytes}, holding at most twice that. Not thread-safe. */
+  /** Builds a table. Not thread-safe. */
   public static final class Builder {
-    private final long maxBytes;
     private final Map<String, FieldBuilder> fields = new HashMap<>();
-    private long memoryBytes;
 
     private static final class FieldBuilder {
       long documentCount;
       long tokenCount;
-      TermCounts.Builder terms = new TermCounts.Builder();
-    }
-
-    public Builder(long maxBytes) {
-      this.maxBytes = maxBytes;
+      final TermCounts.Builder terms = new TermCounts.Builder();
     }
 
     /** Adds a new key. The terms of each field must be added in the order of their bytes. */
@@ -225,22 +143,12 @@ public final class CountTable {
 
     /** Like {@link #addCount}, for the document frequency of {@code term}. */
     public void addTerm(String field, BytesRef term, long count) {
-      if (count == 0) {
-        return;
-      }
-      TermCounts.Builder terms = getField(field).terms;
-      memoryBytes -= terms.getMemoryBytes();
-      terms.addTerm(term, count);
-      memoryBytes += terms.getMemoryBytes();
-      if (memoryBytes / 2 > maxBytes) {
-        dropRareTerms();
+      if (count > 0) {
+        getField(field).terms.addTerm(term, count);
       }
     }
 
     public CountTable build() {
-      if (memoryBytes > maxBytes) {
-        dropRareTerms();
-      }
       return new CountTable(
           Maps.transformValues(
               fields,
@@ -250,16 +158,6 @@ public final class CountTable {
 
     private FieldBuilder getField(String name) {
       return fields.computeIfAbsent(name, _ -> new FieldBuilder());
-    }
-
-    private LongStream streamFieldBytes() {
-      return fields.values().stream().mapToLong(field -> field.terms.getMemoryBytes());
-    }
-
-    private void dropRareTerms() {
-      long maxFieldBytes = computeMaxFieldBytes(streamFieldBytes(), maxBytes);
-      fields.values().forEach(field -> field.terms = field.terms.build().toBuilder(maxFieldBytes));
-      memoryBytes = streamFieldBytes().sum();
     }
   }
 }

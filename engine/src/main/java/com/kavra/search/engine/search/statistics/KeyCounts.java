@@ -17,7 +17,7 @@ import org.apache.lucene.util.BytesRef;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record KeyCounts(long[] values, CountTable fuzzyTerms) {
-  /** Returns the counts of {@code keys} in {@code table}, which has not dropped a term. */
+  /** Returns the counts of {@code keys} in {@code table}. */
   public static KeyCounts fromTable(List<StatisticsKey> keys, CountTable table) {
     long[] values = new long[keys.size()];
     boolean hasFuzzyKey = false;
@@ -30,7 +30,7 @@ public record KeyCounts(long[] values, CountTable fuzzyTerms) {
 
   /** Returns these counts, which are those of {@code keys}, by name. */
   public CountTable toTable(List<StatisticsKey> keys) {
-    CountTable.Builder table = new CountTable.Builder(Long.MAX_VALUE);
+    CountTable.Builder table = new CountTable.Builder();
     Map<String, SortedMap<BytesRef, Long>> termsByField = new HashMap<>();
     for (int i = 0; i < values.length; i++) {
       StatisticsKey key = keys.get(i);

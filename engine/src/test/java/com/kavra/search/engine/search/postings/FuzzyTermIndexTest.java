@@ -34,7 +34,7 @@ class FuzzyTermIndexTest {
       counts.put(
           new BytesRef(prefix + generateText(minLength, maxLength)), random.nextLong(1, 1000));
     }
-    CountTable.Builder builder = new CountTable.Builder(Long.MAX_VALUE);
+    CountTable.Builder builder = new CountTable.Builder();
     counts.forEach((term, count) -> builder.addTerm("title", term, count));
     CountTable table = builder.build();
     List<TermPattern.Fuzzy> patterns =

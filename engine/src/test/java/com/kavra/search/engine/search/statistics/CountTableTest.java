@@ -12,14 +12,11 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CountTableTest {
-  @ParameterizedTest
-  @ValueSource(longs = {2_000, 8_000, Long.MAX_VALUE})
-  void sumOfShardsIsExactOrUnknown(long maxBytes) {
-    SplittableRandom random = new SplittableRandom(maxBytes);
+  @Test
+  void sumOfShardsIsExact() {
+    SplittableRandom random = new SplittableRandom(1);
     Map<String, Long> expected = new HashMap<>();
     CountTable sum = CountTable.EMPTY;
     for (int shard = 0; shard < 5; shard++) {
@@ -28,13 +25,11 @@ class CountTableTest {
         counts.merge("t" + (int) Math.pow(2000, random.nextDouble()), 1L, Long::sum);
       }
       counts.forEach((term, count) -> expected.merge(term, count, Long::sum));
-      sum = sum.add(createTable(5000, counts, maxBytes)).dropRareTerms(1, maxBytes);
+      sum = sum.add(createTable(5000, counts));
     }
 
-    CountTable table =
-        CountTable.CODEC.decode(CountTable.CODEC.encode(sum.dropRareTerms(2, maxBytes)));
+    CountTable table = CountTable.CODEC.decode(CountTable.CODEC.encode(sum));
 
-    assertThat(table.getMemoryBytes()).isLessThanOrEqualTo(maxBytes);
     for (int number = 1; number < 2100; number += 1 + number / 50) {
       String term = "t" + number;
       TermPattern.Fuzzy pattern = new TermPattern.Fuzzy(term, 1, 0, true);
@@ -49,20 +44,14 @@ class CountTableTest {
               expected.getOrDefault(term, 1L),
               new StatisticsKey(Kind.FUZZY_FREQUENCY, "title", "", pattern),
               highestCount)
-          .forEach(
-              (key, count) -> {
-                boolean mayBeUnknown = maxBytes != Long.MAX_VALUE && count < 200;
-                assertThat(table.getValue(key))
-                    .as("%s", key)
-                    .isIn(count, mayBeUnknown ? CountTable.UNKNOWN : count);
-              });
+          .forEach((key, count) -> assertThat(table.getValue(key)).as("%s", key).isEqualTo(count));
     }
   }
 
   @Test
-  void keepsSmallFieldsCompleteAndCountsPastTheIntegerRange() {
+  void keepsCountsPastTheIntegerRange() {
     StatisticsKey brandKey = new StatisticsKey(Kind.DOCUMENT_FREQUENCY, "brand", "acme");
-    CountTable.Builder builder = new CountTable.Builder(1000);
+    CountTable.Builder builder = new CountTable.Builder();
     builder.addCount(brandKey, 2);
     for (int number = 1000; number < 2000; number++) {
       builder.addCount(createTermKey("t" + number), 10_000_000L * number);
@@ -77,30 +66,11 @@ class CountTableTest {
                         new StatisticsKey(Kind.DOCUMENT_FREQUENCY, "brand", "absent"),
                         createTermKey("t1999"),
                         createTermKey("t1000"))))
-        .containsExactly(2, 1, 19_990_000_000L, CountTable.UNKNOWN);
+        .containsExactly(2, 1, 19_990_000_000L, 10_000_000_000L);
   }
 
-  @Test
-  void retainsOnlyTheValuesThatAreStillAccurate() {
-    List<StatisticsKey> keys =
-        List.of(
-            new StatisticsKey(Kind.DOCUMENT_COUNT, "title", ""),
-            createTermKey("lamp"),
-            createTermKey("sofa"));
-    CountTable previous = createTable(100_000, Map.of("lamp", 1000L, "sofa", 1000L), 1000);
-    Map<String, Long> counts = Map.of("lamp", 1010L, "sofa", 1100L);
-
-    assertThat(
-            createTable(100_100, counts, 1000).retainSimilarValues(previous, 0.005).getValues(keys))
-        .containsExactly(100_000, 1000, 1100);
-    assertThat(
-            createTable(102_000, counts, 1000).retainSimilarValues(previous, 0.005).getValues(keys))
-        .containsExactly(102_000, 1010, 1100);
-  }
-
-  private static CountTable createTable(
-      long documentCount, Map<String, Long> counts, long maxBytes) {
-    CountTable.Builder builder = new CountTable.Builder(maxBytes);
+  private static CountTable createTable(long documentCount, Map<String, Long> counts) {
+    CountTable.Builder builder = new CountTable.Builder();
     builder.addCount(new StatisticsKey(Kind.DOCUMENT_COUNT, "title", ""), documentCount);
     new TreeMap<>(counts).forEach((term, count) -> builder.addCount(createTermKey(term), count));
     return builder.build();
