@@ -6,7 +6,7 @@
 
 **Cause.** `kavra import` had no way to send a version.
 
-**Fix.** `--version-field` writes each row with an external version. A 409 counts as skipped, and does not fail the import. The guide names the option, and the tombstone retention that a long copy needs.
+**Fix.** `--version-field` writes each row with an external version. A 409 counts as skipped, and does not fail the import. The guide names the option. A delete [keeps its version for days](bug-import-revives-deleted-listing.md).
 
 **Not chosen.** Create-only writes need no version, but revive deleted listings.
 

@@ -10,7 +10,7 @@ if under an eighth have the field. An undo log keeps 16 bytes for each overwritt
 ## Writes
 
 An update of only numbers, dates or booleans overwrites the columns. Other writes analyse the document into the buffer, and a delete adds a tombstone
-for `shard.tombstone_retention`. Helper threads prepare entries of over 1,000 column updates or 90 documents, which changes no outcome.
+for `shard.tombstone_retention`, or with an external version for `index.gc_deletes`. Helper threads prepare entries of over 1,000 column updates or 90 documents, which changes no outcome.
 `_source` keeps each value's text, so a numeric update is not in place if:
 
 - The field is new to the document, in an array or `nested`, has a multi-field or a dotted key, or becomes null or an array.

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Everything that a partition stores about one id: a live document or a tombstone.
  *
  * @param source the document's JSON, or null for a tombstone
- * @param deletedAtMillis when a tombstone was written, and 0 for a live document
+ * @param deletedAtMillis when a tombstone was written, as {@link TombstoneTimes} encodes it, and 0
+ *     for a live document
  */
 public record DocumentState(
     String id, long version, long sequenceNumber, byte @Nullable [] source, long deletedAtMillis) {

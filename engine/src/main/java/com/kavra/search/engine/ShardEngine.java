@@ -39,8 +39,11 @@ public interface ShardEngine extends AutoCloseable {
   /** Removes the tombstones of {@code partitions} that were written before {@code limitMillis}. */
   void expireTombstones(Predicate<PartitionId> partitions, long limitMillis);
 
-  /** Removes the tombstones whose {@code _seq_no} is below the limit of their partition. */
-  void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits);
+  /**
+   * Removes the tombstones whose {@code _seq_no} is below the limit of their partition, except
+   * those of deletes with an external version from {@code retainedSinceMillis} on.
+   */
+  void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits, long retainedSinceMillis);
 
   /**
    * Returns a snapshot of every write so far, with one reference that the caller releases.

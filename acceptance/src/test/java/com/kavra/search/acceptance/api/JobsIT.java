@@ -539,6 +539,23 @@ final class JobsIT {
   }
 
   @Test
+  void versionedRemoteReindexFailsOnceDeletesCanBeForgotten() {
+    fillIndex("exported", 4);
+    createIndex("forgetful", "{'settings': {'gc_deletes': '50ms'}}");
+    String body =
+        """
+        {'source': {'index': 'exported', 'size': 1, 'remote': {'host': 'http://127.0.0.1:%d', 'username': 'migrator', 'password': '%s'}},
+         'dest': {'index': 'forgetful', 'version_type': 'external'}}"""
+            .formatted(remote.getAddress().getPort(), PASSWORD);
+
+    RestResponse response = post("/_reindex?requests_per_second=10", body);
+
+    assertThat(response.isSuccess()).isFalse();
+    assertThat(response.body()).contains("index.gc_deletes");
+    assertThat(countMatches("forgetful", "*")).isLessThan(4);
+  }
+
+  @Test
   void remoteReindexCopiesEveryPage() {
     fillIndex("foreign", 7);
     JsonNode response =

@@ -65,6 +65,7 @@ public final class Importer {
   public void importFiles(List<Path> files, LongConsumer progress) throws IOException {
     // This request is not retried, so that a wrong address fails at once.
     client.get("/");
+    checkExportAge(files);
     if (files.size() > 1 || Input.isArchive(files.getFirst())) {
       observeFiles(files);
     }
@@ -75,6 +76,14 @@ public final class Importer {
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(KavraException.unwrap(e));
       throw e;
+    }
+    // The import itself can take the files past the limit.
+    checkExportAge(files);
+  }
+
+  private void checkExportAge(List<Path> files) throws IOException {
+    if (options.versionField() != null) {
+      ExportAgeCheck.checkFiles(client, options.index(), files);
     }
   }
 

@@ -12,6 +12,7 @@ import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteResult;
@@ -20,8 +21,10 @@ import com.kavra.search.model.job.JobCounter;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.job.JobIndex;
 import com.kavra.search.model.job.JobPlan;
+import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -102,12 +105,31 @@ final class QueryJob {
    * documents of several remote indices that share an id go into successive batches.
    */
   private CompletableFuture<Void> writeRemotePage(List<FetchedDocument> page, JobWriter writer) {
+    checkDeleteRetention(writer.getIndex());
     Multiset<String> seenIds = HashMultiset.create();
     Deque<List<FetchedDocument>> batches =
         new ArrayDeque<>(
             Multimaps.asMap(Multimaps.index(page, document -> seenIds.add(document.id(), 1)))
                 .values());
     return context.repeatUntil(batches::isEmpty, () -> writePage(batches.remove(), writer));
+  }
+
+  /**
+   * A remote scroll reads the state of its start, so its external versions lose to a later delete
+   * only while {@code destination} has the tombstone.
+   */
+  private void checkDeleteRetention(JobIndex destination) {
+    IndexMetadata index =
+        context.mapSource().getMap().resolveIndex(destination.id(), destination.name());
+    Duration retention = index.settings().getDeleteRetention();
+    long ageMillis = context.executor().getEpochMillis() - attempt.getJob().startEpochMillis();
+    if (plan.request().action() instanceof JobAction.Copy copy
+        && copy.mode().hasExternalVersions()
+        && ageMillis > retention.toMillis()) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "the reindex has run for longer than the [%s] of [%s], %d s, so it could restore deleted documents; raise that setting, and start the reindex again",
+          IndexSettings.DELETE_RETENTION_KEY, index.name(), retention.toSeconds());
+    }
   }
 
   private CompletableFuture<Void> collectReceipts() {

@@ -129,6 +129,7 @@ public final class ClusterNode {
             resources.engineFactory(),
             resources.fileExecutor(),
             settings.shard(),
+            mapSource,
             heap.writeQueues);
     shardService.addOpenListener(
         replica -> MetadataMemoryLimiter.startChecks(replica, shardClient));

@@ -10,8 +10,11 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
+import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.TombstoneTimes;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,22 +99,30 @@ record DuplicateRemoval(ShardReplica replica, ShardClient shardClient, Duplicate
 
   /**
    * Tombstones expire in the order of their {@code _seq_no}s, so those before an expired one had
-   * also passed {@code shard.tombstone_retention}.
+   * also passed {@code shard.tombstone_retention}. Those with an external version expire in the
+   * order of their times.
    */
   private ShardCommand createRemoval(List<String> ids) {
     PartitionId partition = check.copy().partition();
     if (isSuspended()) {
       return new ShardCommand.RemoveIds(partition, ids);
     }
-    long endSequenceNumber =
-        ids.stream()
-            .map(id -> replica.getStateMachine().getEngine().getDocumentState(partition, id))
-            .filter(state -> state != null && state.isTombstone())
-            .mapToLong(state -> state.sequenceNumber() + 1)
-            .max()
-            .orElse(0);
+    long endSequenceNumber = 0;
+    long endMillis = 0;
+    for (String id : ids) {
+      DocumentState state = replica.getStateMachine().getEngine().getDocumentState(partition, id);
+      if (state != null && state.isTombstone()) {
+        endSequenceNumber = Math.max(endSequenceNumber, state.sequenceNumber() + 1);
+        if (TombstoneTimes.isExternal(state.deletedAtMillis())) {
+          endMillis =
+              Math.max(endMillis, TombstoneTimes.getEpochMillis(state.deletedAtMillis()) + 1);
+        }
+      }
+    }
+    FeatureVersion version = replica.getStateMachine().getMetadata().getFeatureVersion();
     return new ShardCommand.ExpireTombstonesBelow(
-        List.of(new ShardCommand.SequenceNumberLimit(partition, endSequenceNumber)));
+        List.of(new ShardCommand.SequenceNumberLimit(partition, endSequenceNumber)),
+        version.isAtLeast(FeatureVersion.V6) ? endMillis : null);
   }
 
   private boolean isSuspended() {

@@ -1,14 +1,20 @@
 package com.kavra.search.cluster.shard;
 
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardCommand.SequenceNumberLimit;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.ShardInfo;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The periodic work of one replica. On the leader it logs the expiry of tombstones and of idle
@@ -21,8 +27,14 @@ final class ShardMaintenance {
 
   private static final int SAMPLES_PER_RETENTION = 4;
 
+  /**
+   * The start of {@code index.gc_deletes} moves in steps, since each step scans those tombstones.
+   */
+  private static final int STEPS_PER_DELETE_RETENTION = 64;
+
   private final ShardReplica replica;
   private final ShardSettings settings;
+  private final ClusterMapSource mapSource;
 
   /** The next {@code _seq_no} of each partition at the last ticks, oldest first. */
   private final Deque<List<SequenceNumberLimit>> sequenceNumberSamples = new ArrayDeque<>();
@@ -30,7 +42,8 @@ final class ShardMaintenance {
   private PartitionTable observedPartitions;
   private boolean isCheckpointScheduled;
 
-  ShardMaintenance(ShardReplica replica, ShardSettings settings) {
+  ShardMaintenance(ShardReplica replica, ShardSettings settings, ClusterMapSource mapSource) {
+    this.mapSource = mapSource;
     this.replica = replica;
     this.settings = settings;
     observedPartitions = replica.getStateMachine().getMetadata().getPartitions();
@@ -73,8 +86,27 @@ final class ShardMaintenance {
             .filter(limit -> engine.getPartitionStatistics(limit.partition()).tombstoneCount() > 0)
             .toList();
     if (replica.getGroup().getStatus().isLeader() && !limits.isEmpty()) {
-      var _ = replica.appendCommand(new ShardCommand.ExpireTombstonesBelow(limits));
+      var _ =
+          replica.appendCommand(
+              new ShardCommand.ExpireTombstonesBelow(limits, computeRetainedSinceMillis()));
     }
+  }
+
+  /** Uses the wall clock, because a timer of several days would rarely outlast the process. */
+  private @Nullable Long computeRetainedSinceMillis() {
+    if (!replica.getStateMachine().getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V6)) {
+      return null;
+    }
+    ClusterMap map = mapSource.getMap();
+    ShardInfo shard = map.findShard(replica.getShardId());
+    IndexMetadata index = shard == null ? null : map.findIndex(shard.indexId());
+    if (index == null) {
+      return 0L;
+    }
+    long retentionMillis = index.settings().getDeleteRetention().toMillis();
+    long stepMillis = Math.max(1, retentionMillis / STEPS_PER_DELETE_RETENTION);
+    long startMillis = replica.getWriterExecutor().getEpochMillis() - retentionMillis;
+    return startMillis - Math.floorMod(startMillis, stepMillis);
   }
 
   private void scheduleSessionExpiry() {

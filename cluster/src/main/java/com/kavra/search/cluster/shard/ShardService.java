@@ -3,6 +3,7 @@ package com.kavra.search.cluster.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
@@ -44,6 +45,7 @@ public final class ShardService {
   private final EngineFactory engineFactory;
   private final Executor fileExecutor;
   private final ShardSettings settings;
+  private final ClusterMapSource mapSource;
   private final WriteQueueMemory queueMemory;
   private final Map<ShardId, ShardReplica> replicas = new ConcurrentSkipListMap<>();
   private final List<Consumer<ShardReplica>> openListeners = new CopyOnWriteArrayList<>();
@@ -54,7 +56,9 @@ public final class ShardService {
       EngineFactory engineFactory,
       Executor fileExecutor,
       ShardSettings settings,
+      ClusterMapSource mapSource,
       HeapAccount queueAccount) {
+    this.mapSource = mapSource;
     this.replicationService = replicationService;
     this.engineFactory = engineFactory;
     this.fileExecutor = fileExecutor;
@@ -147,7 +151,7 @@ public final class ShardService {
   }
 
   private ShardReplica addReplica(ShardReplica replica) {
-    new ShardMaintenance(replica, settings).start();
+    new ShardMaintenance(replica, settings, mapSource).start();
     openListeners.forEach(listener -> listener.accept(replica));
     replicas.put(replica.getShardId(), replica);
     return replica;

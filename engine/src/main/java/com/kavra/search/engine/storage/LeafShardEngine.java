@@ -7,6 +7,7 @@ import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.TombstoneTimes;
 import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
@@ -176,17 +177,20 @@ final class LeafShardEngine implements ShardEngine {
     store.expireTombstones(
         tombstone ->
             tombstone.leaf().getContent().getDeletedAtMillis(tombstone.document()) < limitMillis
-                && partitions.test(PartitionId.fromOrdinal(tombstone.getPartitionOrdinal())));
+                && partitions.test(PartitionId.fromOrdinal(tombstone.getPartitionOrdinal())),
+        TombstoneTimes.RETAIN_NONE);
     onLayoutChange();
   }
 
   @Override
-  public void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits) {
+  public void expireTombstonesBelow(
+      Map<PartitionId, Long> sequenceNumberLimits, long retainedSinceMillis) {
     store.expireTombstones(
         tombstone ->
             tombstone.getSequenceNumber()
                 < sequenceNumberLimits.getOrDefault(
-                    PartitionId.fromOrdinal(tombstone.getPartitionOrdinal()), 0L));
+                    PartitionId.fromOrdinal(tombstone.getPartitionOrdinal()), 0L),
+        retainedSinceMillis);
     onLayoutChange();
   }
 

@@ -50,7 +50,11 @@ public sealed interface JobAction {
     ALWAYS,
     NEVER,
     IF_VERSION_HIGHER,
-    IF_VERSION_NOT_LOWER
+    IF_VERSION_NOT_LOWER;
+
+    public boolean hasExternalVersions() {
+      return this == IF_VERSION_HIGHER || this == IF_VERSION_NOT_LOWER;
+    }
   }
 
   /** Returns the {@code action} of the task in the REST API. */

@@ -57,6 +57,11 @@ public record IndexSettings(
 
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
+  /** How long a delete with an external version keeps that version, from feature version 6. */
+  public static final String DELETE_RETENTION_KEY = "index.gc_deletes";
+
+  public static final String DEFAULT_DELETE_RETENTION = "7d";
+
   private static final String ESCAPE_HTML_KEY = "index.highlight.escape_html";
   private static final Set<String> BOOLEAN_KEYS = Set.of(WRITE_BLOCK_KEY, ESCAPE_HTML_KEY);
   private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
@@ -193,6 +198,9 @@ public record IndexSettings(
 
   /** Throws a 400 for a setting that {@code version} lacks. */
   public void checkSupportedBy(FeatureVersion version) {
+    if (values.containsKey(DELETE_RETENTION_KEY) || resetKeys.contains(DELETE_RETENTION_KEY)) {
+      version.checkSupports(FeatureVersion.V6, "setting [" + DELETE_RETENTION_KEY + "]");
+    }
     if (values.containsKey(ESCAPE_HTML_KEY) || resetKeys.contains(ESCAPE_HTML_KEY)) {
       version.checkSupports(FeatureVersion.V4, "setting [" + ESCAPE_HTML_KEY + "]");
     }
@@ -203,12 +211,18 @@ public record IndexSettings(
     return parseSlowLogThreshold(values.getOrDefault(SLOW_LOG_KEY, List.of()));
   }
 
+  /** Returns the value of {@link #DELETE_RETENTION_KEY}. */
+  public Duration getDeleteRetention() {
+    return parseDeleteRetention(values.getOrDefault(DELETE_RETENTION_KEY, List.of()));
+  }
+
   /** Returns whether every read and write has the same outcome under {@code other}. */
   public boolean hasSameRequestRules(IndexSettings other) {
     return Sets.union(values.keySet(), other.values.keySet()).stream()
         .allMatch(
             key ->
                 Objects.equals(values.get(key), other.values.get(key))
+                    || key.equals(DELETE_RETENTION_KEY)
                     || INEFFECTIVE_KEY.matcher(key).matches()
                     || PLACEMENT_KEY.matcher(key).matches());
   }
@@ -251,8 +265,14 @@ public record IndexSettings(
     };
   }
 
+  private static Duration parseDeleteRetention(List<String> value) {
+    return TimeValues.parse(
+        DELETE_RETENTION_KEY, value.isEmpty() ? DEFAULT_DELETE_RETENTION : String.join(",", value));
+  }
+
   private static boolean isNumeric(String key) {
     return !AnalysisSettings.hasKey(key)
+        && !key.equals(DELETE_RETENTION_KEY)
         && !BOOLEAN_KEYS.contains(key)
         && !INEFFECTIVE_KEY.matcher(key).matches();
   }
@@ -265,6 +285,8 @@ public record IndexSettings(
       }
     } else if (key.equals(SLOW_LOG_KEY)) {
       parseSlowLogThreshold(value);
+    } else if (key.equals(DELETE_RETENTION_KEY)) {
+      parseDeleteRetention(value);
     } else if (isNumeric(key)) {
       IndexSetting setting = IndexSetting.forKey(key);
       if (!value.isEmpty()) {

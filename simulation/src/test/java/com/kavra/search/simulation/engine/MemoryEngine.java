@@ -17,6 +17,7 @@ import com.kavra.search.engine.OperationOutcome;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.TombstoneTimes;
 import com.kavra.search.engine.UnindexedFieldState;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
@@ -256,12 +257,14 @@ public final class MemoryEngine implements ShardEngine {
   }
 
   @Override
-  public void expireTombstonesBelow(Map<PartitionId, Long> sequenceNumberLimits) {
+  public void expireTombstonesBelow(
+      Map<PartitionId, Long> sequenceNumberLimits, long retainedSinceMillis) {
     partitions.replaceAll(
         (id, partition) ->
             partition.withoutStates(
                 it ->
                     it.isTombstone()
+                        && !TombstoneTimes.isRetained(it.deletedAtMillis(), retainedSinceMillis)
                         && it.sequenceNumber() < sequenceNumberLimits.getOrDefault(id, 0L)));
   }
 

@@ -184,7 +184,8 @@ final class RecoveryFixture {
     appendCommand(
         source,
         new ShardCommand.ExpireTombstonesBelow(
-            List.of(new ShardCommand.SequenceNumberLimit(PARTITION, Long.MAX_VALUE))));
+            List.of(new ShardCommand.SequenceNumberLimit(PARTITION, Long.MAX_VALUE)),
+            /* retainedSinceMillis= */ null));
     client.fillIndex(INDEX, 20);
     simulator.runFor(Duration.ofMillis(100));
     cluster.getNodes().forEach(SimulatedNode::crash);

@@ -115,7 +115,8 @@ final class SnapshotOverlapScenarioTest {
             .appendCommand(
                 new ShardCommand.ExpireTombstonesBelow(
                     List.of(
-                        new ShardCommand.SequenceNumberLimit(sealed, expiredSequenceNumber + 1)))));
+                        new ShardCommand.SequenceNumberLimit(sealed, expiredSequenceNumber + 1)),
+                    /* retainedSinceMillis= */ null)));
     applyWrite(ShopFixture.createWrite(ALIAS, numbers.getFirst(), 2));
     captures.release();
     SnapshotInfo snapshot = shop.awaitSnapshots().getFirst();

@@ -94,8 +94,16 @@ public sealed interface ShardCommand {
    */
   record ExpireTombstones(long limitMillis) implements ShardCommand {}
 
-  /** Removes the tombstones below each of {@code limits} whose partition is not moving. */
-  record ExpireTombstonesBelow(List<SequenceNumberLimit> limits) implements ShardCommand {}
+  /**
+   * Removes the tombstones below each of {@code limits} whose partition is not moving.
+   *
+   * @param retainedSinceMillis unless null, deletes with an external version from this time on keep
+   *     their tombstones; needs feature version 6
+   */
+  record ExpireTombstonesBelow(
+      List<SequenceNumberLimit> limits,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long retainedSinceMillis)
+      implements ShardCommand {}
 
   /** An exclusive upper bound on the {@code _seq_no} values of a partition. */
   record SequenceNumberLimit(PartitionId partition, long sequenceNumber) {}

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.shard.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionState;
@@ -9,6 +11,7 @@ import com.kavra.search.cluster.shard.protocol.ShardCommand.SequenceNumberLimit;
 import com.kavra.search.engine.PartitionStatistics;
 import com.kavra.search.engine.PreparedImport;
 import com.kavra.search.engine.ShardEngine;
+import com.kavra.search.engine.TombstoneTimes;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
@@ -66,7 +69,7 @@ final class CommandApplier {
       case ShardCommand.ExpireTombstones expire ->
           runAction(() -> engine.expireTombstones(this::canExpireTombstones, expire.limitMillis()));
       case ShardCommand.ExpireTombstonesBelow expire ->
-          runAction(() -> expireTombstonesBelow(expire.limits()));
+          runAction(() -> expireTombstonesBelow(expire));
       case ShardCommand.Restore restore ->
           runAction(() -> assignmentApplier.restorePartitions(restore));
       case ShardCommand.ResetPartitions reset ->
@@ -156,13 +159,14 @@ final class CommandApplier {
     return getState(partition).phase() == PartitionPhase.ACTIVE;
   }
 
-  private void expireTombstonesBelow(List<SequenceNumberLimit> limits) {
+  private void expireTombstonesBelow(ShardCommand.ExpireTombstonesBelow command) {
     engine.expireTombstonesBelow(
-        limits.stream()
+        command.limits().stream()
             .filter(limit -> canExpireTombstones(limit.partition()))
             .collect(
                 Collectors.toMap(
-                    SequenceNumberLimit::partition, SequenceNumberLimit::sequenceNumber)));
+                    SequenceNumberLimit::partition, SequenceNumberLimit::sequenceNumber)),
+        requireNonNullElse(command.retainedSinceMillis(), TombstoneTimes.RETAIN_NONE));
   }
 
   private boolean isEmpty(PartitionId partition) {

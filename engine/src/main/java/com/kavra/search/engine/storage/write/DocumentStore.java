@@ -15,10 +15,8 @@ import com.kavra.search.engine.buffer.BufferChunk;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MutableColumn;
-import com.kavra.search.engine.column.VersionedBits;
 import com.kavra.search.engine.counts.CountedField;
 import com.kavra.search.engine.leaf.DocumentKey;
-import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.source.SourceDifference;
 import com.kavra.search.engine.storage.state.CurrentDocument;
 import com.kavra.search.engine.storage.state.EngineContext;
@@ -59,6 +57,7 @@ public final class DocumentStore {
   private final EngineContext context;
   private final TokenPipeline tokenPipeline;
   private final LeafSet leaves;
+  private final TombstoneExpiry tombstoneExpiry = new TombstoneExpiry();
   private final PartitionTotals totals;
   private final Runnable freezeListener;
   private DocumentPreparer preparer;
@@ -355,19 +354,10 @@ public final class DocumentStore {
     putState(partitionOrdinal, state, version);
   }
 
-  public void expireTombstones(Predicate<CurrentDocument> isExpired) {
+  /** Removes the tombstones that {@code isExpired} accepts and that are not retained. */
+  public void expireTombstones(Predicate<CurrentDocument> isExpired, long retainedSinceMillis) {
     for (OpenLeaf leaf : leaves.getLeaves()) {
-      LeafContent content = leaf.getContent();
-      VersionedBits tombstones = leaf.getColumns().getTombstones();
-      int limit = leaf.getColumns().getTombstoneCount() == 0 ? 0 : content.getDocumentCount();
-      for (int document = tombstones.findNext(0, limit);
-          document >= 0;
-          document = tombstones.findNext(document + 1, limit)) {
-        CurrentDocument tombstone = new CurrentDocument(leaf, document);
-        if (isExpired.test(tombstone)) {
-          remove(tombstone);
-        }
-      }
+      tombstoneExpiry.removeExpired(leaf, isExpired, retainedSinceMillis, this::remove);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.write;
 
 import com.kavra.search.engine.OperationOutcome;
+import com.kavra.search.engine.TombstoneTimes;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.engine.WriteOperation;
 import com.kavra.search.engine.source.SourceMerger;
@@ -220,14 +221,26 @@ final class OperationApplier {
     WriteBudget.HeapState heapState = meter.getBudget().heapState();
     if (current == null && heapState.isTombstoneLimitReached()) {
       throw ErrorType.BUSY.createException(
-          "[%s]: the document does not exist, and its tombstone would take the columns on a node of the shard further past their limit of %d bytes; retry after shard.tombstone_retention, delete documents or indices, or raise the heap size",
+          "[%s]: the document does not exist, and its tombstone would take the columns on a node of the shard further past their limit of %d bytes; retry after shard.tombstone_retention, lower index.gc_deletes, delete documents or indices, or raise the heap size",
           operation.id(), heapState.reachedColumnLimitBytes());
     }
+    long deletedAtMillis =
+        isExternalDelete() ? TombstoneTimes.markExternal(timestampMillis) : timestampMillis;
     long seqNo = partition.takeSequenceNumber();
     store.remove(current);
-    store.addTombstone(write.key, partition.getPartitionOrdinal(), timestampMillis, version, seqNo);
+    store.addTombstone(write.key, partition.getPartitionOrdinal(), deletedAtMillis, version, seqNo);
     return new OperationOutcome.Success(
         isLive ? WriteResult.DELETED : WriteResult.NOT_FOUND, version, seqNo);
+  }
+
+  /** A further delete without a version must not shorten the retention of an external one. */
+  private boolean isExternalDelete() {
+    return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V6)
+        && (operation.condition() instanceof WriteCondition.ExternalVersion
+            || (current != null
+                && !isLive
+                && TombstoneTimes.isExternal(
+                    current.leaf().getContent().getDeletedAtMillis(current.document()))));
   }
 
   private OperationOutcome applyScript(WriteAction.ScriptedUpdate update, long timestampMillis) {

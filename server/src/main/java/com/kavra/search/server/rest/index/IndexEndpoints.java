@@ -284,7 +284,7 @@ public final class IndexEndpoints {
     return (index, description) -> {
       description.set("settings", SettingsRenderer.render(index, isFlat));
       if (includesDefaults) {
-        description.set("defaults", SettingsRenderer.renderDefaults(index.settings(), isFlat));
+        description.set("defaults", SettingsRenderer.renderDefaults(index, isFlat));
       }
     };
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.server.rest.index;
 
 import com.google.common.base.Splitter;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSetting;
@@ -40,9 +41,15 @@ final class SettingsRenderer {
     return renderValues(values, isFlat);
   }
 
-  /** Renders the numeric settings that {@link #render} omits. */
-  static ObjectNode renderDefaults(IndexSettings settings, boolean isFlat) {
+  /** Renders the numeric settings and {@code index.gc_deletes}, if {@link #render} omits them. */
+  static ObjectNode renderDefaults(IndexMetadata index, boolean isFlat) {
+    IndexSettings settings = index.settings();
     SortedMap<String, List<String>> values = new TreeMap<>();
+    if (index.schema().featureVersion().isAtLeast(FeatureVersion.V6)
+        && !settings.values().containsKey(IndexSettings.DELETE_RETENTION_KEY)) {
+      values.put(
+          IndexSettings.DELETE_RETENTION_KEY, List.of(IndexSettings.DEFAULT_DELETE_RETENTION));
+    }
     for (IndexSetting setting : IndexSetting.values()) {
       if (!settings.hasValue(setting) && !ALWAYS_SHOWN.contains(setting)) {
         values.put(setting.getKey(), List.of(Long.toString(settings.getValue(setting))));
