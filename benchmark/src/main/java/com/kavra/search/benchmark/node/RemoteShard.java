@@ -96,7 +96,13 @@ final class RemoteShard {
                   plan.selectRoutes(
                       Collections.nCopies(corpus.shareCount(), plan.routes().getFirst()));
               return new SearchedIndex(
-                  indexPlan, compiled, json, null, counts, corpus.listingCount());
+                  indexPlan,
+                  compiled,
+                  json,
+                  null,
+                  counts,
+                  corpus.listingCount(),
+                  /* isGuessed= */ false);
             });
   }
 }

@@ -54,20 +54,28 @@ record NodeStatistics(
       long hedgedSubRequests,
       long failovers,
       long redirects,
-      long frames,
-      long frameItems,
-      long followUps,
+      // Release 0.5.0 neither sends nor reads these.
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long frames,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long frameItems,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long followUps,
       int openSubRequests,
       long exactStatisticsRounds,
       long statisticsVersions,
       Cache cache) {}
 
-  /** The first four components count searches that this node coordinated, the rest its tasks. */
+  /** The first six components count searches that this node coordinated, the rest its tasks. */
   record SearchClassUsage(
       Histogram latency,
       long rejected,
       long failed,
       long repeated,
+      // Release 0.5.0 neither sends nor reads these.
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long wrongGuesses,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long withFollowUps,
       Histogram queueDelay,
       long cpuNanos,
       int queuedTasks,

@@ -124,6 +124,14 @@ final class PrometheusRenderer {
         .addCounter("rejected", "Searches refused as busy", usage -> usage.rejected())
         .addCounter("failed", "Searches with 5xx or a timeout", usage -> usage.failed())
         .addCounter("repeated", "Times that shards were searched again", usage -> usage.repeated())
+        .addCounter(
+            "wrong_guesses",
+            "Searches repeated with their true statistics",
+            usage -> usage.wrongGuesses())
+        .addCounter(
+            "with_follow_ups",
+            "Searches that sent a follow-up, such as a fetch",
+            usage -> usage.withFollowUps())
         .addHistogram("queue_delay_seconds", "Wait for a worker", usage -> usage.queueDelay())
         .addCounter("cpu_seconds", "CPU time of shard tasks", usage -> usage.cpuNanos() / 1e9)
         .addGauge("tasks_queued", "Shard tasks that wait", usage -> usage.queuedTasks())

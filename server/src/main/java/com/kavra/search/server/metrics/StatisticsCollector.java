@@ -143,6 +143,8 @@ public record StatisticsCollector(
             + (searchClass == SearchClass.SIMPLE ? responseCounts.getShedSearchCount() : 0),
         queries.failedSearches().sum(),
         queries.repeatedSearches().sum(),
+        queries.wrongGuesses().sum(),
+        queries.searchesWithFollowUps().sum(),
         NodeStatistics.Histogram.copyOf(tasks.queueDelay()),
         tasks.cpuNanos().sum(),
         scheduler.getQueuedCount(searchClass),

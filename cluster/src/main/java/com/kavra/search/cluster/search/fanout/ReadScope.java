@@ -322,9 +322,15 @@ public final class ReadScope implements Executor {
 
   /** Releases the sub-requests and the memory of an attempt whose results will not be used. */
   public void discardAttempt() {
+    discardReplies();
+    memoryAccount.release(temporaryBytes.getAndSet(0));
+  }
+
+  /** Like {@link #discardAttempt}, for a read that keeps what it has reserved temporarily. */
+  public void discardReplies() {
     releaseAllRequests();
     hasHedge = false;
-    memoryAccount.release(replyBytes.getAndSet(0) + temporaryBytes.getAndSet(0));
+    memoryAccount.release(replyBytes.getAndSet(0));
   }
 
   public MemoryAccount getMemoryAccount() {

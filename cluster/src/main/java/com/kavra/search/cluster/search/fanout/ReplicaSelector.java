@@ -97,7 +97,7 @@ final class ReplicaSelector {
     long bestCost = Long.MAX_VALUE;
     boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
     long affinityBonusNanos =
-        affinityKey == COORDINATOR_AFFINITY
+        affinityKey == COORDINATOR_AFFINITY && !replicas.contains(transport.getLocalNodeId())
             ? COORDINATOR_AFFINITY_BONUS_NANOS
             : AFFINITY_BONUS_NANOS;
     int offset = computeOffset(pendingSet, affinityKey);

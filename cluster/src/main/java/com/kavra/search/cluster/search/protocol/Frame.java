@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The request ids that follow that of the frame name its items in follow-ups, probes and
  * releases.
+ *
+ * @param encodingCache lets the sender encode the items once for all peers; never serialized
  */
-public final class Frame<Q> {
+public record Frame<Q>(List<Item<Q>> items, @Nullable EncodingCache encodingCache) {
   /** A coordinator draws only multiples of this number as request ids. A power of two. */
   public static final int REQUEST_ID_STRIDE = 32;
 
@@ -20,10 +22,10 @@ public final class Frame<Q> {
 
   private static final int EXPECTED_ITEM_BYTES = 256;
 
-  private final List<Item<Q>> items;
-
-  /** The items are encoded once for all peers. */
-  private volatile @Nullable BinaryWriter encodedItems;
+  /** Holds the encoded items of one frame. */
+  public static final class EncodingCache {
+    private volatile @Nullable BinaryWriter encodedItems;
+  }
 
   /**
    * One read of a frame.
@@ -33,16 +35,16 @@ public final class Frame<Q> {
    */
   public record Item<Q>(long searchId, int shape, Q body) {}
 
-  public Frame(List<Item<Q>> items) {
+  public Frame {
     if (items.isEmpty() || items.size() > MAX_ITEM_COUNT) {
       throw new IllegalArgumentException(
           "a frame must have 1 to %d items, got %d".formatted(MAX_ITEM_COUNT, items.size()));
     }
-    this.items = items;
   }
 
-  public List<Item<Q>> getItems() {
-    return items;
+  /** Creates a frame for sending. */
+  public Frame(List<Item<Q>> items) {
+    this(items, new EncodingCache());
   }
 
   /**
@@ -71,12 +73,13 @@ public final class Frame<Q> {
         reader ->
             new Frame<>(
                 reader.readList(
-                    input ->
-                        new Item<>(input.readLong(), input.readInt(), bodyCodec.read(input)))));
+                    input -> new Item<>(input.readLong(), input.readInt(), bodyCodec.read(input))),
+                /* encodingCache= */ null));
   }
 
   private BinaryWriter encodeItems(Codec<Q> bodyCodec) {
-    BinaryWriter encoded = encodedItems;
+    EncodingCache cache = encodingCache == null ? new EncodingCache() : encodingCache;
+    BinaryWriter encoded = cache.encodedItems;
     if (encoded == null) {
       encoded =
           new BinaryWriter(EXPECTED_ITEM_BYTES * items.size())
@@ -85,7 +88,7 @@ public final class Frame<Q> {
                   (writer, item) ->
                       bodyCodec.write(
                           writer.writeLong(item.searchId).writeInt(item.shape), item.body));
-      encodedItems = encoded;
+      cache.encodedItems = encoded;
     }
     return encoded;
   }

@@ -16,10 +16,14 @@ import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.pointintime.PointInTimeDefinition;
 import com.kavra.search.cluster.search.serving.Futures;
+import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
@@ -27,8 +31,10 @@ import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,27 +198,56 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     CompiledSearch compiled = indexSearch.compiled();
     IndexMetadata index = plan.index();
     trace.enterPhase(Phase.STATISTICS);
+    List<StatisticsKey> keys = compiled.getStatisticsKeys();
+    boolean usesHints =
+        pointInTime == null
+            && !keys.isEmpty()
+            && index.schema().featureVersion().isAtLeast(FeatureVersion.V6);
+    SearchStatistics guess =
+        usesHints && mayGuessStatistics() ? service.getHints().guessStatistics(plan, keys) : null;
+    if (guess != null) {
+      SearchedIndex guessed = createIndex(plan, indexSearch, guess, /* isGuessed= */ true);
+      // A wrong guess would double the cost of an expensive search.
+      if (!guessed.isExpensive()) {
+        return completedFuture(guessed);
+      }
+    }
     return statistics
-        .resolveKeys(
-            scope,
-            plan,
-            compiled.getStatisticsKeys(),
-            /* mayUseCache= */ repeatCount < MAX_REPEAT_COUNT)
+        .resolveKeys(scope, plan, keys, /* mayUseCache= */ repeatCount < MAX_REPEAT_COUNT)
         .thenApply(
             values -> {
+              if (usesHints) {
+                service.getHints().recordValues(index.id(), keys, values.values());
+              }
               for (UsedStatistics pinned : target.pinnedStatistics()) {
                 if (pinned.indexId().equals(index.id())) {
-                  pinned.overwriteValues(compiled.getStatisticsKeys(), values.values());
+                  pinned.overwriteValues(keys, values.values());
                 }
               }
-              return new SearchedIndex(
-                  plan,
-                  compiled,
-                  indexSearch.json(),
-                  indexSearch.aliasFilter(),
-                  values,
-                  statistics.estimateDocumentCount(plan));
+              return createIndex(plan, indexSearch, values, /* isGuessed= */ false);
             });
+  }
+
+  private boolean mayGuessStatistics() {
+    return repeatCount == 0
+        && !samplesValues
+        && !target.isBatchWork()
+        && target.pinnedStatistics().isEmpty();
+  }
+
+  private SearchedIndex createIndex(
+      ReadPlan plan,
+      SearchCompiler.IndexSearch indexSearch,
+      SearchStatistics values,
+      boolean isGuessed) {
+    return new SearchedIndex(
+        plan,
+        indexSearch.compiled(),
+        indexSearch.json(),
+        indexSearch.aliasFilter(),
+        values,
+        statistics.estimateDocumentCount(plan),
+        isGuessed);
   }
 
   /** Completes when the search may fan out. A search that starts again keeps its permit. */
@@ -244,32 +279,120 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()
+        .handle(
+            (results, failure) ->
+                failure == null
+                    ? continueWithResults(context, map, query, indices, results)
+                    : handleQueryFailure(context, map, indices, failure))
+        .thenCompose(Function.identity());
+  }
+
+  /** A script can reject a score, so a guess must not be the cause of a 400. */
+  private CompletableFuture<SearchResponse> handleQueryFailure(
+      SearchContext context, ClusterMap map, List<SearchedIndex> indices, Throwable failure) {
+    if (KavraException.from(failure).getType().getHttpStatus() != 400
+        || !Iterables.any(indices, SearchedIndex::isGuessed)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    repeatCount++;
+    return repeatPhases(context, map);
+  }
+
+  private CompletableFuture<SearchResponse> continueWithResults(
+      SearchContext context,
+      ClusterMap map,
+      QueryPhase query,
+      List<SearchedIndex> indices,
+      List<NodeResult> results) {
+    ReadScope scope = context.scope();
+    return verifyGuesses(scope, indices, results)
         .thenCompose(
-            results -> {
-              DistinctReplicas replicas = target.findDistinctReplicas();
-              if (replicas != null) {
-                replicas.recordReplies(Lists.transform(results, NodeResult::getReply), map);
+            verified -> {
+              if (verified.isEmpty()) {
+                return finishSearch(context, map, query, indices, results);
               }
-              if (pointInTime != null || confirmStatistics(indices, results)) {
-                NodeResults nodes = new NodeResults(context, query, results);
-                ResultPhases phases = new ResultPhases(context, indices, nodes);
-                return new GroupPhase(context, phases, nodes)
-                    .createResponse()
-                    .thenCompose(
-                        page -> {
-                          if (phases.needsSamples()) {
-                            samplesValues = true;
-                            return repeatPhases(context, map);
-                          }
-                          return search.suggestions().isEmpty()
-                              ? completedFuture(page)
-                              : new SuggestPhase(scope, statistics, indices)
-                                  .addSuggestions(search.suggestions(), page);
-                        });
-              }
-              repeatCount++;
-              return repeatPhases(context, map);
+              // The sums are as valid as those of a counting round, so they need no verification.
+              context.recordWrongGuess();
+              scope.discardReplies();
+              return admitSearch(scope, verified)
+                  .thenCompose(_ -> searchIndices(scope, map, verified));
             });
+  }
+
+  /**
+   * Completes with no index if every guess was right, and otherwise with all, and their true
+   * statistics.
+   */
+  private CompletableFuture<List<SearchedIndex>> verifyGuesses(
+      ReadScope scope, List<SearchedIndex> indices, List<NodeResult> results) {
+    List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(indices.size());
+    for (SearchedIndex index : indices) {
+      pending.add(
+          index.isGuessed()
+              ? service
+                  .getHints()
+                  .sumCounts(
+                      scope,
+                      index.plan(),
+                      index.compiled().getStatisticsKeys(),
+                      collectFromReplies(index, results, QueryReply::counts))
+                  .thenApply(index::withVerifiedStatistics)
+              : completedFuture(index));
+    }
+    return Futures.collectUntilFailure(pending)
+        .thenApply(
+            verified -> {
+              for (int i = 0; i < verified.size(); i++) {
+                if (!Arrays.equals(
+                    verified.get(i).statistics().values(), indices.get(i).statistics().values())) {
+                  return verified;
+                }
+              }
+              return List.of();
+            });
+  }
+
+  private static <T> List<T> collectFromReplies(
+      SearchedIndex index, List<NodeResult> results, Function<QueryReply, List<T>> selector) {
+    List<T> values = new ArrayList<>(index.getShardCount());
+    for (NodeResult result : results) {
+      if (result.getIndex().getIndexId().equals(index.getIndexId())) {
+        values.addAll(selector.apply(result.getReply().body()));
+      }
+    }
+    return values;
+  }
+
+  private CompletableFuture<SearchResponse> finishSearch(
+      SearchContext context,
+      ClusterMap map,
+      QueryPhase query,
+      List<SearchedIndex> indices,
+      List<NodeResult> results) {
+    ReadScope scope = context.scope();
+    DistinctReplicas replicas = target.findDistinctReplicas();
+    if (replicas != null) {
+      replicas.recordReplies(Lists.transform(results, NodeResult::getReply), map);
+    }
+    if (pointInTime != null || confirmStatistics(indices, results)) {
+      NodeResults nodes = new NodeResults(context, query, results);
+      ResultPhases phases = new ResultPhases(context, indices, nodes);
+      return new GroupPhase(context, phases, nodes)
+          .createResponse()
+          .thenCompose(
+              page -> {
+                if (phases.needsSamples()) {
+                  samplesValues = true;
+                  return repeatPhases(context, map);
+                }
+                return search.suggestions().isEmpty()
+                    ? completedFuture(page)
+                    : new SuggestPhase(scope, statistics, indices)
+                        .addSuggestions(search.suggestions(), page);
+              });
+    }
+    repeatCount++;
+    return repeatPhases(context, map);
   }
 
   private CompletableFuture<SearchResponse> repeatPhases(SearchContext context, ClusterMap map) {
@@ -282,15 +405,11 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private boolean confirmStatistics(List<SearchedIndex> indices, List<NodeResult> results) {
     boolean areScoresValid = true;
     for (SearchedIndex index : indices) {
-      List<ShardProgress> shards = new ArrayList<>(index.getShardCount());
-      for (NodeResult result : results) {
-        if (result.getIndex().getIndexId().equals(index.getIndexId())) {
-          shards.addAll(result.getReply().body().shards());
-        }
-      }
+      List<ShardProgress> shards = collectFromReplies(index, results, QueryReply::shards);
       statistics.recordProgress(index.getIndexId(), shards);
       areScoresValid &=
           repeatCount == MAX_REPEAT_COUNT
+              || index.isGuessed()
               || !statistics.isSuperseded(index.getIndexId(), index.statistics(), shards);
     }
     return areScoresValid;

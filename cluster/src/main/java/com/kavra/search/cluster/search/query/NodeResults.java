@@ -53,6 +53,7 @@ final class NodeResults {
       B body,
       ToLongFunction<R> memoryEstimator,
       Consumer<R> consumer) {
+    context.recordFollowUp();
     SubRequest pinning = result.getReply().request();
     Race race = new Race(result);
     QueryMessages.FollowUp<B> message =

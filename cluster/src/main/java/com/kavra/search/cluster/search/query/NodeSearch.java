@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.serving.ShardView;
+import com.kavra.search.cluster.search.statistics.ShardCounts;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.cluster.search.statistics.StatisticsHints;
 import com.kavra.search.engine.search.CompactSearch;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
@@ -29,6 +31,7 @@ import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeSearch {
   private final SnapshotSearcher searcher;
+  private final StatisticsHints hints;
   private final ActiveRead read;
   private final QueryRequest request;
   private final boolean isFinalResult;
@@ -49,7 +53,13 @@ final class NodeSearch {
   /** The results of the query, by view. */
   private volatile List<PartialResult> shardResults = List.of();
 
-  NodeSearch(SnapshotSearcher searcher, ActiveRead read, QueryRequest request) {
+  /** By view, if the request asks for them. The tasks' futures publish the elements. */
+  private final ShardCounts[] counts;
+
+  NodeSearch(
+      SnapshotSearcher searcher, StatisticsHints hints, ActiveRead read, QueryRequest request) {
+    this.hints = hints;
+    counts = new ShardCounts[request.limits().reportsCounts() ? read.getViews().size() : 0];
     this.searcher = searcher;
     this.read = read;
     this.request = request;
@@ -120,6 +130,7 @@ final class NodeSearch {
         () ->
             new NodeSearch(
                 searcher,
+                hints,
                 read,
                 request.toGroupRequest(getCompiledSearch(), view.snapshot().schema(), groups));
     return read.submitTask(view, request.searchClass(), () -> ResumableTask.fromStep(step));
@@ -182,6 +193,23 @@ final class NodeSearch {
   }
 
   private ResumableTask<PartialResult> startQuery(int viewIndex) {
+    if (counts.length == 0) {
+      return startLimitedSearch(viewIndex);
+    }
+    return hints
+        .startCounts(
+            read.getIndexId(),
+            getCompiledSearch().getStatisticsKeys(),
+            request.statistics(),
+            read.getViews().get(viewIndex))
+        .thenRun(
+            viewCounts -> {
+              counts[viewIndex] = viewCounts;
+              return startLimitedSearch(viewIndex);
+            });
+  }
+
+  private ResumableTask<PartialResult> startLimitedSearch(int viewIndex) {
     ShardView view = read.getViews().get(viewIndex);
     SearchRequest search = getCompiledSearch().getRequest();
     double share = computeShare(List.of(view));
@@ -350,7 +378,12 @@ final class NodeSearch {
     }
     List<ShardProgress> shards = ShardProgress.readFromViews(read.getViews());
     return new QueryReply(
-        read.getArrivalNanos(), merged, shards, isAnswer ? search.from() : 0, documents);
+        read.getArrivalNanos(),
+        merged,
+        shards,
+        isAnswer ? search.from() : 0,
+        documents,
+        Arrays.asList(counts));
   }
 
   /** Compiles on a worker, not on the I/O thread. Racing tasks get equivalent results. */

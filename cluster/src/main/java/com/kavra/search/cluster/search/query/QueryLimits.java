@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param fetchThreshold candidates that rank after it come without their documents
  * @param samplesValues whether percentiles aggregations sample their values; needs feature version
  *     5
+ * @param reportsCounts whether the statistics are a guess, so that the reply must have the true
+ *     counts; needs feature version 6
  */
 public record QueryLimits(
     long sharedDocumentCount,
@@ -24,7 +26,8 @@ public record QueryLimits(
     int bucketLimit,
     FetchMode fetchMode,
     @Nullable RankedHit fetchThreshold,
-    boolean samplesValues) {
+    boolean samplesValues,
+    boolean reportsCounts) {
   static final QueryLimits NONE =
       new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
@@ -32,6 +35,8 @@ public record QueryLimits(
 
   /** Shares one number with the ordinal of the fetch mode. */
   private static final int SAMPLES_FLAG = 0x40;
+
+  private static final int COUNTS_FLAG = 0x20;
 
   static final Codec<QueryLimits> CODEC =
       Codec.of(
@@ -41,7 +46,9 @@ public record QueryLimits(
                   .writeNullable(limits.threshold, RankedHit.CODEC::write)
                   .writeVarInt(limits.bucketLimit)
                   .writeVarInt(
-                      limits.fetchMode.ordinal() | (limits.samplesValues ? SAMPLES_FLAG : 0))
+                      limits.fetchMode.ordinal()
+                          | (limits.samplesValues ? SAMPLES_FLAG : 0)
+                          | (limits.reportsCounts ? COUNTS_FLAG : 0))
                   .writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
           reader -> {
             long sharedDocumentCount = reader.readVarLong();
@@ -52,12 +59,13 @@ public record QueryLimits(
                 sharedDocumentCount,
                 threshold,
                 bucketLimit,
-                FETCH_MODES[mode & ~SAMPLES_FLAG],
+                FETCH_MODES[mode & ~(SAMPLES_FLAG | COUNTS_FLAG)],
                 reader.readNullable(RankedHit.CODEC::read),
-                (mode & SAMPLES_FLAG) != 0);
+                (mode & SAMPLES_FLAG) != 0,
+                (mode & COUNTS_FLAG) != 0);
           });
 
-  /** Creates limits without samples. */
+  /** Creates limits without samples and counts. */
   public QueryLimits(
       long sharedDocumentCount,
       @Nullable RankedHit threshold,
@@ -70,7 +78,8 @@ public record QueryLimits(
         bucketLimit,
         fetchMode,
         fetchThreshold,
-        /* samplesValues= */ false);
+        /* samplesValues= */ false,
+        /* reportsCounts= */ false);
   }
 
   public enum FetchMode {
@@ -83,7 +92,25 @@ public record QueryLimits(
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {
     return new QueryLimits(
-        sharedDocumentCount, threshold, bucketLimit, newFetchMode, fetchThreshold, samplesValues);
+        sharedDocumentCount,
+        threshold,
+        bucketLimit,
+        newFetchMode,
+        fetchThreshold,
+        samplesValues,
+        reportsCounts);
+  }
+
+  /** Returns these limits for a search whose statistics are a guess. */
+  public QueryLimits withCounts() {
+    return new QueryLimits(
+        sharedDocumentCount,
+        threshold,
+        bucketLimit,
+        fetchMode,
+        fetchThreshold,
+        samplesValues,
+        /* reportsCounts= */ true);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

@@ -36,7 +36,8 @@ public final class QueryMessages {
   public static final MessageType<
           ReadRequest<Frame<QueryRequest>>, ReadResponse<List<ItemOutcome<QueryReply>>>>
       FRAME =
-          ReadMessages.createFrameType("search.frame", QueryRequest.ITEM_CODEC, QueryReply.CODEC);
+          ReadMessages.createFrameType(
+              "search.frame", QueryRequest.ITEM_CODEC, QueryReply.ITEM_CODEC);
 
   /**
    * Waits for the result of a {@linkplain ItemOutcome.Deferred deferred} item of a {@link #FRAME}.

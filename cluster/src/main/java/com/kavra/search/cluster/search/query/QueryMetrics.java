@@ -11,13 +11,23 @@ import java.util.concurrent.atomic.LongAdder;
  * @param failedSearches those that got a 5xx or timed out
  * @param repeatedSearches the times that shards were searched again, for more hits or a higher
  *     count, or after a lost snapshot or misleading statistics
+ * @param wrongGuesses the searches that were repeated on all shards with their true statistics
+ * @param searchesWithFollowUps the searches that sent any follow-up, such as a fetch
  */
 public record QueryMetrics(
     DurationHistogram latency,
     LongAdder rejectedSearches,
     LongAdder failedSearches,
-    LongAdder repeatedSearches) {
+    LongAdder repeatedSearches,
+    LongAdder wrongGuesses,
+    LongAdder searchesWithFollowUps) {
   QueryMetrics() {
-    this(new DurationHistogram(), new LongAdder(), new LongAdder(), new LongAdder());
+    this(
+        new DurationHistogram(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder(),
+        new LongAdder());
   }
 }

@@ -72,7 +72,8 @@ final class QueryPhase {
             TermsSelection.computeBucketLimit(shardCount),
             FetchMode.NONE,
             null,
-            context.samplesValues());
+            context.samplesValues(),
+            /* reportsCounts= */ false);
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {
@@ -145,6 +146,7 @@ final class QueryPhase {
     int costClass = index.computeCostClass();
     Supplier<Optional<byte[]>> compactSearch =
         Suppliers.memoize(() -> Optional.ofNullable(CompactSearch.encodeSearch(compiled)));
+    Supplier<QueryLimits> sentLimits = index.isGuessed() ? () -> limits.get().withCounts() : limits;
     return coversPlan ->
         new QueryRequest(
             index.json(),
@@ -153,7 +155,9 @@ final class QueryPhase {
             index.statistics().values(),
             context.searchClass(),
             costClass,
-            coversPlan && isWholeSearch ? limits.get().withFetchMode(FetchMode.PAGE) : limits.get(),
+            coversPlan && isWholeSearch
+                ? sentLimits.get().withFetchMode(FetchMode.PAGE)
+                : sentLimits.get(),
             lease.toMillis(),
             compiled,
             compactSearch);

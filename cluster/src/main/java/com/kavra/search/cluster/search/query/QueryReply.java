@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.statistics.ShardCounts;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
@@ -12,13 +13,15 @@ import java.util.List;
  *
  * @param executionId tells two executions of one request apart, whose snapshots may differ
  * @param documents those of consecutive hits, from the one at index {@code firstDocumentIndex}
+ * @param counts one for each snapshot if {@link QueryLimits#reportsCounts}, and otherwise none
  */
 public record QueryReply(
     long executionId,
     PartialResult result,
     List<ShardProgress> shards,
     int firstDocumentIndex,
-    List<FetchedDocument> documents) {
+    List<FetchedDocument> documents,
+    List<ShardCounts> counts) {
   private static final int MAX_RESERVED_BYTES = 1 << 20;
 
   static final Codec<List<FetchedDocument>> DOCUMENTS_CODEC =
@@ -29,32 +32,49 @@ public record QueryReply(
           },
           reader -> reader.readList(FetchedDocument.CODEC::read));
 
-  static final Codec<QueryReply> CODEC =
-      Codec.of(
-          (writer, reply) -> {
-            PartialResult.CODEC.write(writer.writeLong(reply.executionId), reply.result);
-            writer
-                .writeList(reply.shards, ShardProgress.CODEC::write)
-                .writeVarInt(reply.firstDocumentIndex);
-            DOCUMENTS_CODEC.write(writer, reply.documents);
-          },
-          reader ->
-              new QueryReply(
-                  reader.readLong(),
-                  PartialResult.CODEC.read(reader),
-                  reader.readList(ShardProgress.CODEC::read),
-                  reader.readVarInt(),
-                  DOCUMENTS_CODEC.read(reader)));
+  /** For a reply that ends its message. Without counts it has the bytes of feature version 5. */
+  static final Codec<QueryReply> CODEC = createCodec(/* endsMessage= */ true);
+
+  static final Codec<QueryReply> ITEM_CODEC = createCodec(/* endsMessage= */ false);
+
+  private static Codec<QueryReply> createCodec(boolean endsMessage) {
+    return Codec.of(
+        (writer, reply) -> {
+          PartialResult.CODEC.write(writer.writeLong(reply.executionId), reply.result);
+          writer
+              .writeList(reply.shards, ShardProgress.CODEC::write)
+              .writeVarInt(reply.firstDocumentIndex);
+          DOCUMENTS_CODEC.write(writer, reply.documents);
+          if (!endsMessage || !reply.counts.isEmpty()) {
+            writer.writeList(reply.counts, ShardCounts.CODEC::write);
+          }
+        },
+        reader ->
+            new QueryReply(
+                reader.readLong(),
+                PartialResult.CODEC.read(reader),
+                reader.readList(ShardProgress.CODEC::read),
+                reader.readVarInt(),
+                DOCUMENTS_CODEC.read(reader),
+                endsMessage && reader.getRemainingBytes() == 0
+                    ? List.of()
+                    : reader.readList(ShardCounts.CODEC::read)));
+  }
 
   /** Returns the reply that stands for an item of a frame until its result is known. */
   static QueryReply createPlaceholder(long executionId) {
     QueryResult empty =
         new QueryResult(0, /* isHitCountExact= */ false, Float.NaN, List.of(), List.of());
-    return new QueryReply(executionId, new PartialResult(empty, null), List.of(), 0, List.of());
+    return new QueryReply(
+        executionId, new PartialResult(empty, null), List.of(), 0, List.of(), List.of());
   }
 
   long estimateMemoryBytes() {
-    return result.result().estimateMemoryBytes() + sumMemoryBytes(documents);
+    long byteCount = result.result().estimateMemoryBytes() + sumMemoryBytes(documents);
+    for (ShardCounts shard : counts) {
+      byteCount += shard.estimateMemoryBytes();
+    }
+    return byteCount;
   }
 
   static long sumMemoryBytes(List<FetchedDocument> documents) {

@@ -11,6 +11,7 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.serving.ActiveRead;
 import com.kavra.search.cluster.search.serving.ReadHandler;
 import com.kavra.search.cluster.search.serving.ReadServer;
+import com.kavra.search.cluster.search.statistics.StatisticsHints;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
@@ -34,6 +35,7 @@ public final class QueryService {
   private final ReadDispatcher dispatcher;
   private final ReadServer server;
   private final StatisticsService statistics;
+  private final StatisticsHints hints;
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
   private final SlowLog slowLog;
@@ -53,6 +55,7 @@ public final class QueryService {
     this.dispatcher = dispatcher;
     this.server = server;
     this.statistics = statistics;
+    hints = new StatisticsHints(environment);
     compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
     batcher =
         new FrameBatcher<>(
@@ -178,6 +181,10 @@ public final class QueryService {
     return batcher;
   }
 
+  StatisticsHints getHints() {
+    return hints;
+  }
+
   SearchCompiler getCompiler() {
     return compiler;
   }
@@ -231,7 +238,7 @@ public final class QueryService {
         replay.recordSearch(read, request);
       }
 
-      return new NodeSearch(environment.searcher(), read, request).runQuery();
+      return new NodeSearch(environment.searcher(), hints, read, request).runQuery();
     }
 
     /** An expensive search has been admitted, and does not use the queue that is too long. */

@@ -23,6 +23,18 @@ record SearchContext(
     return search.request();
   }
 
+  /** Records that all shards are searched again, with the true statistics. */
+  void recordWrongGuess() {
+    recordRepeatedRequest();
+    service.getMetrics(searchClass).wrongGuesses().increment();
+  }
+
+  void recordFollowUp() {
+    if (trace.recordFollowUp()) {
+      service.getMetrics(searchClass).searchesWithFollowUps().increment();
+    }
+  }
+
   /** Records that shards which have answered are searched again. */
   void recordRepeatedRequest() {
     trace.recordRepeatedRequest();

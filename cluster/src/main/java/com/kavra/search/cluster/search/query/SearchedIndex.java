@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param json the source of {@code compiled}, which includes {@code aliasFilter}
  * @param documentCount the size of the index when this node last searched it, or 0
+ * @param isGuessed whether {@code statistics} have yet to be verified
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record SearchedIndex(
@@ -26,7 +27,8 @@ public record SearchedIndex(
     byte[] json,
     @Nullable String aliasFilter,
     SearchStatistics statistics,
-    long documentCount) {
+    long documentCount,
+    boolean isGuessed) {
   /** A search that is estimated to visit at most this many documents is not a scan. */
   private static final long MAX_CHEAP_COST = 1_000_000;
 
@@ -54,6 +56,11 @@ public record SearchedIndex(
       }
     }
     return filters.buildOrThrow();
+  }
+
+  SearchedIndex withVerifiedStatistics(SearchStatistics verified) {
+    return new SearchedIndex(
+        plan, compiled, json, aliasFilter, verified, documentCount, /* isGuessed= */ false);
   }
 
   IndexId getIndexId() {

@@ -23,6 +23,7 @@ final class TraceRecorder {
   private SearchTrace.Phase phase = SearchTrace.Phase.RESOLVE;
   private long phaseStartNanos;
   private int repeatedRequestCount;
+  private int followUpCount;
 
   TraceRecorder(SerialExecutor clock, boolean keepsAllReplies) {
     this.keepsAllReplies = keepsAllReplies;
@@ -49,6 +50,11 @@ final class TraceRecorder {
     } else if (reply.roundTripNanos() > replies.getFirst().roundTripNanos()) {
       replies.set(0, reply);
     }
+  }
+
+  /** Returns whether this is the search's first follow-up. */
+  synchronized boolean recordFollowUp() {
+    return followUpCount++ == 0;
   }
 
   synchronized void recordRepeatedRequest() {

@@ -65,14 +65,14 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
 
   FrameExecution(Context<Q, R> context, Frame<Q> frame) {
     this.context = context;
-    runningCount = frame.getItems().size();
+    runningCount = frame.items().size();
     outcomes = new ArrayList<>(Collections.nCopies(runningCount, null));
   }
 
   /** A node that sheds only costly shapes refuses their items, and serves the rest of the frame. */
   @Override
   public boolean shouldRefuse(Frame<Q> frame, IntPredicate isShapeRefused) {
-    List<Frame.Item<Q>> items = frame.getItems();
+    List<Frame.Item<Q>> items = frame.items();
     for (int i = 0; i < items.size(); i++) {
       refusedItemBits |= isShapeRefused.test(items.get(i).shape()) ? 1 << i : 0;
     }
@@ -82,19 +82,19 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
 
   @Override
   public int countSearches(Frame<Q> frame) {
-    return frame.getItems().size();
+    return frame.items().size();
   }
 
   @Override
   public CompletableFuture<List<ItemOutcome<R>>> executeRead(ActiveRead read, Frame<Q> frame) {
-    List<ActiveRead> itemReads = read.openItems(frame.getItems());
+    List<ActiveRead> itemReads = read.openItems(frame.items());
     synchronized (this) {
       frameRead = read;
     }
     for (int i = 0; i < itemReads.size(); i++) {
       int itemIndex = i;
       ActiveRead itemRead = itemReads.get(i);
-      Q body = frame.getItems().get(i).body();
+      Q body = frame.items().get(i).body();
       CompletableFuture<R> result = itemRead.createItemResult();
       CompletableFuture<R> execution =
           (refusedItemBits >>> i & 1) == 0
