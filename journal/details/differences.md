@@ -45,7 +45,7 @@ As of release 0.5.0. [The manual](../../docs/README.md) has the summary.
 | `exists` | Always matches a text value without tokens, such as `""`, and a value of a field with neither an index nor doc values. In OpenSearch, a negated `exists` on such a field matches every document. |
 | `ignore_malformed` | Hits have no `_ignored` field. |
 | `detect_noop` | `1.10` differs from `1.1`, except in a numeric field without `copy_to` or a string sub-field. OpenSearch compares them as doubles. |
-| `epoch_second` | The last millisecond of 1969 is `-0.001`. OpenSearch shows `-1.999`, and reads `-1.5` as half a second before 1970. In `search_after`, a string that would be a date after the year 9999 is the milliseconds of a hit; OpenSearch returns an empty page. |
+| `epoch_second` | The last millisecond of 1969 is `-0.001`. OpenSearch shows `-1.999`, and reads `-1.5` as half a second before 1970. In `search_after`, a string that would be a date after the year 9999 is the milliseconds of a hit, and other digits get 400; OpenSearch reads seconds, and returns a wrong page. |
 | `range` query | A second bound on one side gets 400, even `null`. OpenSearch discards the first, so `{"gt": 1, "gte": null}` matches every value. |
 | `terms` aggregation | `"include": []` gives no buckets. OpenSearch gives none for a keyword, but all for a number, date or boolean. |
 | A new field with a fraction | It becomes `double`. OpenSearch's `float` rounds later integers beyond 2^24. |

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches with the members, encodings and converted values that client libraries send. */
 class ClientRequestsTest {
@@ -228,25 +227,74 @@ class ClientRequestsTest {
 
     assertThat(listPagedIds("'sort': ['sold']", value -> "'" + value + "'"))
         .containsExactly("0", "1", "2");
-    assertThat(runSearch("{'sort': ['sold'], 'search_after': ['1772323200']}").listIds())
-        .containsExactly("1", "2");
+    assertThat(listPagedIds("'sort': {'sold': {'mode': 'avg'}}", value -> "'" + value + "'"))
+        .containsExactly("0", "1", "2");
+    assertThat(listPagedIds("'sort': ['sold']", value -> "'" + (double) value + "'"))
+        .containsExactly("0", "1", "2");
+  }
+
+  /** Each cursor is the milliseconds of the first date, and also another date in the format. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          epoch_second                            ; 1772323             ; 1772323000
+          epoch_second                            ; 1772323.5           ; 1772323500
+          epoch_second                            ; -86400              ; -86400000
+          epoch_second                            ; 1772323             ; 1.772323E9
+          strict_date_optional_time||epoch_millis ; 1970-01-01T00:00:01 ; 1000
+          yyyyMMdd||epoch_millis                  ; 20260301.0          ; 20260301
+          yyyyMMddHHmm||yyyy-MM-dd HH:mm:ss       ; 1976-05-02 16:03:31 ; 199901011000
+          """)
+  void ambiguousDateStringIsRefused(
+      String format, String date, String cursor, @TempDir Path directory) throws IOException {
+    openDateFixture(directory, format, date);
+    String search = "{'sort': ['sold'], 'search_after': [%s]}";
+
+    assertThatThrownBy(() -> runSearch(search.formatted("'" + cursor + "'")))
+        .hasMessageContaining("send the milliseconds as a number");
+    assertThat(runSearch(search.formatted(cursor)).listIds()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"epoch_second, 0", "epoch_millis, 1000", "yyyyMMdd, 20260301", "date, 1970-01-02"})
+  void dateStringWithOneReadingIsAccepted(String format, String date, @TempDir Path directory)
+      throws IOException {
+    openDateFixture(directory, format, date);
+
+    assertThat(runSearch("{'sort': ['sold'], 'search_after': ['%s']}".formatted(date)).listIds())
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'query': {'term': {'title._index_prefix': 'la'}}",
+        "'query': {'terms': {'title._index_prefix': ['la']}}",
+        "'query': {'prefix': {'title._index_prefix': 'la'}}",
+        "'query': {'match': {'title._index_prefix': {'query': 'la', 'lenient': true}}}",
+        "'query': {'match_phrase': {'title._index_phrase': 'desk lamp'}}",
+        "'query': {'match_bool_prefix': {'title._index_prefix': 'la'}}",
+        "'query': {'exists': {'field': 'title._index_prefix'}}",
+        "'query': {'multi_match': {'query': 'la', 'fields': ['title', 'title._index_prefix^2']}}",
+        "'query': {'multi_match': {'query': 'la', 'fields': '*._index_prefix', 'type': 'bool_prefix'}}",
+        "'query': {'query_string': {'query': 'title._index_prefix:la', 'lenient': true}}",
+        "'query': {'simple_query_string': {'query': 'la', 'fields': ['title._index_prefix']}}",
+        "'aggs': {'words': {'terms': {'field': 'title._index_prefix'}}}"
+      })
+  void searchOfAnAuxiliaryFieldOfOpenSearchIsRefused(String member) {
+    assertThatThrownBy(() -> runSearch("{" + member + "}"))
+        .hasMessageContaining("is not indexed; search [title]");
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "the milliseconds of an early date are also the seconds of a date before the year 10000",
-      withExceptions = AssertionError.class)
-  void pagesAfterMillisecondsOf1970AsStringsUnderEpochSecond(@TempDir Path directory)
-      throws IOException {
-    fixture.close();
-    fixture =
-        new SearchFixture(
-            directory, "{\"sold\": {\"type\": \"date\", \"format\": \"epoch_second\"}}", "{}");
-    fixture.addDocuments("{\"sold\": 1772323}", "{\"sold\": 1772324}");
+  void prefixQueryMayNameThePrefixFieldBesideItsParent() {
+    fixture.addDocuments("{\"title\": \"desk lamp\"}");
+    String search =
+        "{'query': {'multi_match': {'query': 'la', 'type': 'bool_prefix', 'fields': ['title', 'title._index_prefix']}}}";
 
-    assertThat(listPagedIds("'sort': ['sold']", value -> "'" + value + "'"))
-        .containsExactly("0", "1");
+    assertThat(runSearch(search).hits()).hasSize(1);
   }
 
   /** The cursors are 2^60, exactly and as JavaScript prints it. */
@@ -300,6 +348,15 @@ class ClientRequestsTest {
     options.checkSupportedBy(FeatureVersion.V5);
     assertThatThrownBy(() -> options.checkSupportedBy(FeatureVersion.V4))
         .hasMessageContaining("needs feature version 5");
+  }
+
+  /** Document 0 has {@code date}, and document 1 has none. */
+  private void openDateFixture(Path directory, String format, String date) throws IOException {
+    fixture.close();
+    fixture =
+        new SearchFixture(
+            directory, "{\"sold\": {\"type\": \"date\", \"format\": \"" + format + "\"}}", "{}");
+    fixture.addDocuments("{\"sold\": \"" + date + "\"}", "{}");
   }
 
   private List<String> listPagedIds(String sort, LongFunction<String> converter) {

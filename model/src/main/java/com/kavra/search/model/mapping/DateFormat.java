@@ -228,6 +228,11 @@ public final class DateFormat {
     return tryParseMillis(text, /* roundUp= */ false, ZoneOffset.UTC) != null;
   }
 
+  /** Returns whether an alternative has a text for exactly the instant {@code epochMillis}. */
+  public boolean canRepresent(long epochMillis) {
+    return alternatives.stream().anyMatch(alternative -> alternative.canRepresent(epochMillis));
+  }
+
   /** Formats an instant in UTC with the first alternative. Stored sources depend on this text. */
   public String formatMillis(long epochMillis) {
     return alternatives.getFirst().formatMillis(epochMillis, ZoneOffset.UTC, Locale.ROOT);
@@ -297,6 +302,8 @@ public final class DateFormat {
     @Nullable Long tryParseMillis(String text, boolean roundUp, ZoneId defaultZone);
 
     String formatMillis(long epochMillis, ZoneId zone, Locale locale);
+
+    boolean canRepresent(long epochMillis);
   }
 
   private record EpochCount(long millisPerUnit) implements Alternative {
@@ -323,6 +330,12 @@ public final class DateFormat {
     @Override
     public String formatMillis(long epochMillis, ZoneId zone, Locale locale) {
       return Long.toString(Math.floorDiv(epochMillis, millisPerUnit));
+    }
+
+    /** A count may have a fraction. */
+    @Override
+    public boolean canRepresent(long epochMillis) {
+      return true;
     }
   }
 
@@ -378,6 +391,17 @@ public final class DateFormat {
     @Override
     public String formatMillis(long epochMillis, ZoneId zone, Locale locale) {
       return printer.withLocale(locale).format(Instant.ofEpochMilli(epochMillis).atZone(zone));
+    }
+
+    @Override
+    public boolean canRepresent(long epochMillis) {
+      try {
+        String text = formatMillis(epochMillis, ZoneOffset.UTC, ISO_WEEK_LOCALE);
+        return Objects.equals(
+            tryParseMillis(text, /* roundUp= */ false, ZoneOffset.UTC), epochMillis);
+      } catch (DateTimeException _) {
+        return false;
+      }
     }
 
     /** Returns the Monday of the week, unless the text names a day. */

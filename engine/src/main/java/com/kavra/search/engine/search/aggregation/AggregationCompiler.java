@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.aggregation;
 
+import com.kavra.search.engine.search.plan.AuxiliaryFields;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
@@ -181,6 +182,7 @@ record AggregationCompiler(
   }
 
   private FieldValues resolveValues(Aggregation aggregation) {
+    AuxiliaryFields.checkName(mapping, queries.getFeatureVersion(), aggregation.field());
     FieldMapping mapped = fallbackFields.findField(mapping, aggregation.field());
     FieldMapping field =
         mapped == null ? null : mapped.withSearchDateRules(queries.getFeatureVersion());

@@ -91,7 +91,7 @@ final class OperandBuilder {
 
   /** Returns the fields that {@code patterns} name, with their boosts. */
   Map<FieldMapping, Float> resolveFields(List<BoostedField> patterns) {
-    return FieldPatterns.resolveBoosts(mapping, patterns);
+    return texts.resolveFields(patterns, /* matchesPrefix= */ false);
   }
 
   /** Returns null if no field has a term for {@code text}, so that a stop word is no condition. */

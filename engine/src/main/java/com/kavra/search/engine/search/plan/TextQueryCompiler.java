@@ -13,6 +13,7 @@ import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.query.BoostedField;
 import com.kavra.search.model.query.Fuzziness;
 import com.kavra.search.model.query.MatchOptions;
 import com.kavra.search.model.query.MinimumShouldMatch;
@@ -115,10 +116,21 @@ final class TextQueryCompiler {
   }
 
   QueryPlan compileMultiMatch(SearchQuery.MultiMatch query, Boost boost) {
+    boolean matchesPrefix =
+        query.type() == MultiMatchType.BOOL_PREFIX || query.type() == MultiMatchType.PHRASE_PREFIX;
     List<FieldText> texts =
-        analyzeFields(
-            query, FieldPatterns.resolveBoosts(mapping, query.fields()), /* isPrefix= */ false);
+        analyzeFields(query, resolveFields(query.fields(), matchesPrefix), /* isPrefix= */ false);
     return compileFieldTexts(texts, query.tieBreaker(), boost);
+  }
+
+  /**
+   * Returns the fields that {@code patterns} name, with their boosts.
+   *
+   * @param matchesPrefix whether the query matches its last word as a prefix
+   */
+  Map<FieldMapping, Float> resolveFields(List<BoostedField> patterns, boolean matchesPrefix) {
+    AuxiliaryFields.checkFields(mapping, featureVersion, patterns, matchesPrefix);
+    return FieldPatterns.resolveBoosts(mapping, patterns);
   }
 
   /**

@@ -63,6 +63,8 @@ final class ValueQueryCompiler {
     }
     if (field != null) {
       checkSearchable(field);
+    } else {
+      AuxiliaryFields.checkName(mapping, featureVersion, name);
     }
     return field;
   }
@@ -165,6 +167,7 @@ final class ValueQueryCompiler {
     if (isMetadataField(query.field())) {
       return new QueryPlan.All();
     }
+    AuxiliaryFields.checkName(mapping, featureVersion, query.field());
     FieldMapping namedField = mapping.findField(query.field());
     List<FieldMapping> fields =
         namedField != null

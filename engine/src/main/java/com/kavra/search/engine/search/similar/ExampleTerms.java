@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
+import com.kavra.search.engine.search.plan.AuxiliaryFields;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.JsonCursor;
@@ -48,6 +49,10 @@ final class ExampleTerms {
     this.query = query;
     this.schema = schema;
     this.sourceFinder = sourceFinder;
+    query
+        .fields()
+        .forEach(
+            name -> AuxiliaryFields.checkName(schema.mapping(), schema.featureVersion(), name));
     fields = resolveFields(query, schema.mapping());
   }
 

@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.query.Scalar;
@@ -77,6 +78,10 @@ public final class NumericSortColumn implements FieldSortColumn {
   @Override
   public FieldReader openFieldReader(LeafContext context) {
     return new ColumnReader(context.getLeaf().getColumn(field.name()));
+  }
+
+  DateFormat getDateFormat() {
+    return field.getDateFormat();
   }
 
   boolean isDate() {

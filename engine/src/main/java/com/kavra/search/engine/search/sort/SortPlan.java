@@ -1,8 +1,5 @@
 package com.kavra.search.engine.search.sort;
 
-import com.google.common.math.DoubleMath;
-import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Longs;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
@@ -17,10 +14,8 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +35,6 @@ public record SortPlan(
     boolean showsValues,
     boolean needsScores,
     boolean tracksScores) {
-  private static final long YEAR_10000_MILLIS =
-      Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
   private static final SortKey BY_RELEVANCE = new SortKey.Score(/* descending= */ true);
 
   /** Resolves the order of hits in the level of {@code compiler}, or throws a 400. */
@@ -67,7 +60,7 @@ public record SortPlan(
         SortColumn column = createColumn(key, compiler, hasMixedTypes);
         if (!request.searchAfter().isEmpty()) {
           SortValue value =
-              parseSearchAfter(
+              SearchAfterValues.parseValue(
                   column, request.searchAfter().get(columns.size()), compiler.getFeatureVersion());
           searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), hasMixedTypes));
         }
@@ -124,34 +117,6 @@ public record SortPlan(
   /** Returns whether the highest score is reported, and need not be that of the first hit. */
   public boolean needsAllScores() {
     return tracksScores && !isLedByRelevance();
-  }
-
-  /** Also accepts an integral sort value that a client has converted to a string or a double. */
-  private static SortValue parseSearchAfter(
-      SortColumn column, @Nullable Scalar value, FeatureVersion version) {
-    try {
-      SortValue parsed = column.parseValue(value);
-      Long millis = value instanceof Scalar.Text ? Longs.tryParse(value.asText()) : null;
-      // Under epoch_second, the milliseconds of a hit as a string would be a far later date.
-      return millis != null
-              && version.isAtLeast(FeatureVersion.V5)
-              && column instanceof NumericSortColumn numeric
-              && numeric.isDate()
-              && Math.abs(parsed.toDouble()) >= YEAR_10000_MILLIS
-          ? new SortValue.OfLong(millis)
-          : parsed;
-    } catch (IllegalArgumentException e) {
-      Double number = value == null ? null : Doubles.tryParse(value.asText());
-      if (value == null
-          || number == null
-          || !DoubleMath.isMathematicalInteger(number)
-          || !version.isAtLeast(FeatureVersion.V5)) {
-        throw e;
-      }
-      return column.parseValue(
-          new Scalar.Integral(
-              Objects.requireNonNullElse(Longs.tryParse(value.asText()), number.longValue())));
-    }
   }
 
   /**
