@@ -13,7 +13,14 @@ import java.util.List;
 public final class PreviousRelease {
   public static final String PROPERTY = "previous.release";
 
+  /** Names the directory of a release before 0.5.0, which does not roll to this build. */
+  public static final String OLDER_PROPERTY = "older.release";
+
   private PreviousRelease() {}
+
+  public static Path getOlderDirectory() {
+    return Path.of(System.getProperty(OLDER_PROPERTY));
+  }
 
   public static Path getDirectory() {
     return Path.of(System.getProperty(PROPERTY));
@@ -27,10 +34,23 @@ public final class PreviousRelease {
   /** Runs that release's {@code kavra cluster}, which must succeed. */
   public static void runClusterCommand(String subcommand, Path clusterDirectory, String... options)
       throws IOException, InterruptedException {
+    runClusterCommand(getDirectory(), subcommand, clusterDirectory, options);
+  }
+
+  /** Like {@link #runClusterCommand}, for the release in {@link #OLDER_PROPERTY}. */
+  public static void runOlderClusterCommand(
+      String subcommand, Path clusterDirectory, String... options)
+      throws IOException, InterruptedException {
+    runClusterCommand(getOlderDirectory(), subcommand, clusterDirectory, options);
+  }
+
+  private static void runClusterCommand(
+      Path home, String subcommand, Path clusterDirectory, String... options)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
-                getDirectory().resolve("bin/kavra").toString(),
+                home.resolve("bin/kavra").toString(),
                 "cluster",
                 subcommand,
                 "--dir",

@@ -17,10 +17,6 @@ public record NodeRelease(String name, int maxFeatureVersion) {
               FeatureVersion.LATEST.getRelease()),
           FeatureVersion.LATEST.getNumber());
 
-  /** The release of a node that answers requests, but has no message to describe itself. */
-  public static final NodeRelease IMPLICIT =
-      new NodeRelease(FeatureVersion.IMPLICIT.getRelease(), FeatureVersion.IMPLICIT.getNumber());
-
   public boolean supportsVersion(FeatureVersion version) {
     return maxFeatureVersion >= version.getNumber();
   }

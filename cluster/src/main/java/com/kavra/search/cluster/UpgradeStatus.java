@@ -28,6 +28,13 @@ public record UpgradeStatus(ClusterMap map, Map<NodeId, NodeRelease> releases) {
     return descriptions;
   }
 
+  /** Returns the version of the oldest release that can still replace a node. */
+  public FeatureVersion getMinReleaseVersion() {
+    return map.getRequiredFeatureVersion().isAtLeast(FeatureVersion.MIN_ROLLING)
+        ? map.getRequiredFeatureVersion()
+        : FeatureVersion.LATEST;
+  }
+
   /** Returns whether a finalization has been accepted, after which no node can be rolled back. */
   public boolean hasFinalizationStarted() {
     return map.getRequiredFeatureVersion() == FeatureVersion.LATEST;

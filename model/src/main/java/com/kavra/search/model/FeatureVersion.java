@@ -30,7 +30,13 @@ public enum FeatureVersion {
   /** The version of this release, with which a new cluster starts. */
   public static final FeatureVersion LATEST = V6;
 
-  /** The version of a cluster map, schema or peer that states none. */
+  /**
+   * The oldest version at which this release runs beside another. A cluster with an older version
+   * runs only this release, and moves to this version by itself once every member is up.
+   */
+  public static final FeatureVersion MIN_ROLLING = V5;
+
+  /** The version of a cluster map or schema that states none. */
   public static final FeatureVersion IMPLICIT = V3;
 
   private final String release;

@@ -103,12 +103,6 @@ public interface ReplicatedGroup<R> {
   /** On the leader, makes the voter {@code target} the leader, if that is fit to lead. */
   CompletableFuture<Void> transferLeadership(NodeId target);
 
-  /**
-   * Like {@link #transferLeadership}, but during an upgrade also refuses a {@code target} that has
-   * just led or started.
-   */
-  CompletableFuture<Void> rebalanceLeadership(NodeId target);
-
   /** On the leader, makes another voter the leader, preferably one that is fit to lead. */
   CompletableFuture<Void> resignLeadership();
 

@@ -15,16 +15,38 @@ public record Compatibility(int minVersion, int maxVersion, long analysisFingerp
   public static final long ANY_FINGERPRINT = 0;
 
   /** That of a node which belongs to no cluster. */
-  static final Compatibility UNRESTRICTED = create(FeatureVersion.IMPLICIT, ANY_FINGERPRINT);
+  static final Compatibility UNRESTRICTED = create(FeatureVersion.MIN_ROLLING, ANY_FINGERPRINT);
 
+  /** Below {@link FeatureVersion#MIN_ROLLING}, the result accepts no earlier release. */
   public static Compatibility create(FeatureVersion requiredVersion, long analysisFingerprint) {
+    FeatureVersion minVersion =
+        requiredVersion.isAtLeast(FeatureVersion.MIN_ROLLING)
+            ? requiredVersion
+            : FeatureVersion.LATEST;
     return new Compatibility(
-        requiredVersion.getNumber(), FeatureVersion.LATEST.getNumber(), analysisFingerprint);
+        minVersion.getNumber(), FeatureVersion.LATEST.getNumber(), analysisFingerprint);
   }
 
-  /** Returns a copy that accepts every version which this release supports. */
+  /** Returns a copy that accepts every version from {@link FeatureVersion#MIN_ROLLING} on. */
   Compatibility withoutRequiredVersion() {
     return new Compatibility(UNRESTRICTED.minVersion, maxVersion, analysisFingerprint);
+  }
+
+  /**
+   * Returns whether a listening node with this compatibility runs an earlier release below {@link
+   * FeatureVersion#MIN_ROLLING}. That includes a node of the previous release without a cluster.
+   */
+  boolean isBelowRollingVersion() {
+    return minVersion < FeatureVersion.MIN_ROLLING.getNumber();
+  }
+
+  /** Throws if this node must not join the cluster of {@code seed}. */
+  static void checkSeed(Compatibility seed) {
+    checkArgument(
+        !seed.isBelowRollingVersion(),
+        "the peer runs an earlier release at feature version %s, but this release needs version %s to run beside it",
+        seed.minVersion,
+        FeatureVersion.MIN_ROLLING.getNumber());
   }
 
   void checkPeer(Compatibility peer) {

@@ -35,8 +35,8 @@ final class Frames {
   private Frames() {}
 
   /**
-   * The identity that each side of a connection sends first. Release 0.3.0 requires the minimum
-   * version 3, and neither writes nor reads what follows the port.
+   * The identity that each side of a connection sends first. Releases up to 0.3.0, which only
+   * {@link OlderReleaseProbe} connects to, neither write nor read what follows the port.
    */
   record Handshake(NodeId node, InetSocketAddress advertisedAddress, Compatibility compatibility) {
     Handshake withCompatibility(Compatibility newCompatibility) {

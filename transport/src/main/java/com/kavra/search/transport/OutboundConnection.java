@@ -275,6 +275,9 @@ final class OutboundConnection {
         throw new IllegalStateException(
             "expected node %s, found node %s".formatted(expectedNode, handshake.node()));
       }
+      if (expectedNode == null) {
+        Compatibility.checkSeed(handshake.compatibility());
+      }
       localHandshake.get().compatibility().checkPeer(handshake.compatibility());
       isEstablished = true;
       writeMessages(context.channel(), takeUnwrittenMessages());

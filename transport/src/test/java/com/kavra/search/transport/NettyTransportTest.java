@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -438,7 +439,7 @@ final class NettyTransportTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 0", "3, 3, 0", "1000, 1001, 0", "3, 1000, 8"})
+  @CsvSource({"2, 2, 0", "3, 3, 0", "3, 4, 0", "4, 5, 0", "1000, 1001, 0", "3, 1000, 8"})
   void answersAndClosesTheConnectionOfAnIncompatiblePeer(
       int minVersion, int maxVersion, long fingerprint) throws IOException {
     startServer(null).setCompatibility(Compatibility.create(FeatureVersion.V4, 7));
@@ -454,7 +455,8 @@ final class NettyTransportTest {
       socket.getOutputStream().write(handshake.toByteArray());
       BinaryReader response = new BinaryReader(socket.getInputStream().readAllBytes());
       response.skipBytes(Integer.BYTES);
-      assertThat(Frames.Handshake.decode(response).compatibility().minVersion()).isEqualTo(4);
+      assertThat(Frames.Handshake.decode(response).compatibility().minVersion())
+          .isEqualTo(FeatureVersion.LATEST.getNumber());
     }
   }
 
@@ -471,8 +473,26 @@ final class NettyTransportTest {
         int length = new BinaryReader(input.readNBytes(Integer.BYTES)).readInt();
         assertThat(
                 Frames.Handshake.decode(new BinaryReader(input.readNBytes(length))).compatibility())
-            .isEqualTo(Compatibility.create(FeatureVersion.V3, 7));
+            .isEqualTo(Compatibility.create(FeatureVersion.MIN_ROLLING, 7));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 5, true", "3, 5, true", "4, 4, true", "5, 5, false", "5, 6, false"})
+  void seedBelowTheRollingVersionIsFoundAndGetsNoRequest(
+      int minVersion, int maxVersion, boolean isOlder) throws IOException {
+    NettyTransport server = startServer(null);
+    server.setCompatibility(new Compatibility(minVersion, maxVersion, 7));
+    server.register(ECHO, (_, text) -> completedFuture(text));
+
+    assertThat(OlderReleaseProbe.findOlderNodes(List.of(serverAddress), null))
+        .isEqualTo(isOlder ? Map.of(serverAddress, minVersion) : Map.of());
+    var response = startClient(null).sendToAddress(serverAddress, ECHO, "join", TIMEOUT);
+    if (isOlder) {
+      assertFailsWith(response, Reason.UNREACHABLE);
+    } else {
+      assertThat(response.join()).isEqualTo("join");
     }
   }
 

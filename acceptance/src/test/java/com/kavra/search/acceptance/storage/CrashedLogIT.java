@@ -38,7 +38,9 @@ final class CrashedLogIT {
   @MethodSource("listFixtures")
   void replayGivesTheOutcomesOfTheEarlierRelease(String fixtureName) throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, Map.of(), HTTP_PORT)) {
-      new StoredFormatFixture(ROOT.resolve(fixtureName)).assertSameAnswers(cluster);
+      StoredFormatFixture fixture = new StoredFormatFixture(ROOT.resolve(fixtureName));
+      fixture.assertSameAnswers(cluster);
+      fixture.assertSameAnswersAfterFinalization(cluster, _ -> true);
     }
   }
 

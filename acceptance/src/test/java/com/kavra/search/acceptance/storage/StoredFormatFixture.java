@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.storage;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -14,8 +15,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -72,16 +75,46 @@ record StoredFormatFixture(Path directory) {
     MoreFiles.deleteRecursively(node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     extractArchive(DATA_ARCHIVE, node.getDataDirectory());
     cluster.getLocalCluster().start(1);
+    assertAnswers(node, _ -> true);
+  }
+
+  /** Finalizes the upgrade, kills and restarts the node, and checks the selected answers again. */
+  void assertSameAnswersAfterFinalization(TestCluster cluster, Predicate<Answer> isSelected)
+      throws IOException {
+    LocalNode node = cluster.getNode(0);
+    // A 503 means that the finalization continues.
+    assertThat(node.getClient().post("/_kavra/upgrade/finalize", "").status()).isIn(200, 503);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                node.getClient()
+                    .get("/_kavra/upgrade")
+                    .requireSuccess()
+                    .get("finalized")
+                    .asBoolean());
+    node.kill();
+    cluster.getLocalCluster().start(1);
+    assertAnswers(node, isSelected);
+  }
+
+  private void assertAnswers(LocalNode node, Predicate<Answer> isSelected) {
     for (Answer expected : Json.MAPPER.readValue(getAnswersFile(), Answer[].class)) {
+      if (!isSelected.test(expected)) {
+        continue;
+      }
       Answer actual = Answer.fetch(node.getClient(), expected.path(), expected.body());
-      if (directory.endsWith("version-4") && expected.path().equals(RESTORED_SEARCH_PATH)) {
+      if (expected.path().equals(RESTORED_SEARCH_PATH)) {
         resetRestoredTerm(actual.response());
       }
       assertThat(actual).isEqualTo(expected);
     }
   }
 
-  /** Release 0.4.0 kept term 1 in a renamed restore, which now gets one new term for all hits. */
+  /**
+   * Releases up to 0.4.0 kept term 1 in a renamed restore, which now gets one new term for all
+   * hits.
+   */
   private static void resetRestoredTerm(JsonNode response) {
     List<JsonNode> terms = response.findValues("_primary_term");
     assertThat(terms).allMatch(term -> term.asLong() > 1 && term.equals(terms.getFirst()));

@@ -31,6 +31,9 @@ final class StoredFormatIT {
     try (TestCluster cluster = StoredFormatFixture.startNode(directory)) {
       fixture.extractRepository(directory);
       fixture.assertSameAnswers(cluster);
+      // A restore cannot be repeated, and a later write changes the restored index.
+      fixture.assertSameAnswersAfterFinalization(
+          cluster, answer -> !answer.path().contains("restore"));
 
       RestClient client = cluster.getClient(0);
 

@@ -63,14 +63,14 @@ final class FixedRequests {
               .toList()
               .toString());
     }
-    // Feature version 4 widens the inferred field, and version 3 refuses the fraction.
+    // The fraction widens the inferred field.
     for (String number : List.of("20", "19.99")) {
       outcomes.add(Integer.toString(writeInferredNumber(client, number)));
     }
     return outcomes;
   }
 
-  static int writeInferredNumber(RestClient client, String number) {
+  private static int writeInferredNumber(RestClient client, String number) {
     return client.put("/fixed/_doc/inferred", "{\"inferred\":" + number + "}").status();
   }
 

@@ -1,6 +1,9 @@
 package com.kavra.search.acceptance.upgrade;
 
 import com.google.common.base.Joiner;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.kavra.search.acceptance.ClusterProbe;
 import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.TestCluster;
@@ -14,14 +17,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /** Node processes that each run this build or an earlier release, on one configuration. */
 final class MixedCluster implements AutoCloseable {
-  /** Names the directory of release 0.3.0, which also rolls to this build. */
-  static final String OLDER_RELEASE_PROPERTY = "older.release";
 
   enum Release {
     OLDER,
@@ -33,7 +33,6 @@ final class MixedCluster implements AutoCloseable {
   private final int basePort;
   private final List<LocalNode> nodes;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
-  private final Map<LocalNode, Release> releases = new ConcurrentHashMap<>();
 
   MixedCluster(Path directory, int nodeCount) {
     this.directory = directory;
@@ -54,11 +53,6 @@ final class MixedCluster implements AutoCloseable {
     return nodes.stream().map(LocalNode::getClient).toList();
   }
 
-  /** Returns the release with which {@code node} was last launched. */
-  Release getRelease(LocalNode node) {
-    return releases.get(node);
-  }
-
   Process launchNode(LocalNode node, Release release) throws IOException {
     return launchNode(node, release, /* bootstrap= */ processes.isEmpty());
   }
@@ -73,7 +67,7 @@ final class MixedCluster implements AutoCloseable {
         node.getConfigFile(), Joiner.on('\n').withKeyValueSeparator('=').join(properties));
     Path home =
         switch (release) {
-          case OLDER -> Path.of(System.getProperty(OLDER_RELEASE_PROPERTY));
+          case OLDER -> PreviousRelease.getOlderDirectory();
           case PREVIOUS -> PreviousRelease.getDirectory();
           case CURRENT -> Path.of(System.getProperty("kavra.home"));
         };
@@ -103,9 +97,20 @@ final class MixedCluster implements AutoCloseable {
             .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
             .start();
     processes.add(process);
-    releases.put(node, release);
+
     Files.writeString(node.directory().resolve("node.pid"), Long.toString(process.pid()));
     return process;
+  }
+
+  /** Returns the checksum of each file in the data directory of {@code node}. */
+  static Map<Path, HashCode> hashFiles(LocalNode node) throws IOException {
+    Map<Path, HashCode> hashes = new TreeMap<>();
+    for (Path path : MoreFiles.fileTraverser().breadthFirst(node.getDataDirectory())) {
+      if (Files.isRegularFile(path)) {
+        hashes.put(path, MoreFiles.asByteSource(path).hash(Hashing.crc32c()));
+      }
+    }
+    return hashes;
   }
 
   void waitUntilGreen() {

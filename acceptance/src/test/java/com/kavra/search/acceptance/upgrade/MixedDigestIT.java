@@ -18,7 +18,10 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Compares the digests of replicas that apply one log, two with release 0.4.0 and one without. */
+/**
+ * Compares the digests of replicas that apply one log, two with the previous release and one
+ * without.
+ */
 @Tag("long")
 @EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
 final class MixedDigestIT {

@@ -5,8 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import com.kavra.search.acceptance.Documents;
 import com.kavra.search.acceptance.PreviousRelease;
 import com.kavra.search.acceptance.faults.CheckedRound;
@@ -23,9 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -33,73 +29,38 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Rolls a cluster of release 0.3.0 or 0.4.0 to this build, back, and forward again, and finalizes
- * it, while clients write and search, partitions move and snapshots are taken.
+ * Rolls a cluster of the previous release to this build, back, and forward again, and finalizes it,
+ * while clients write and search, partitions move and snapshots are taken.
  */
 @EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
 final class RollingUpgradeIT {
   private static final int NODE_COUNT = Integer.getInteger("kavra.upgrade.nodes", 3);
   private static final String FINALIZE = "/_kavra/upgrade/finalize";
+  private static final FeatureVersion PREVIOUS_VERSION = FeatureVersion.MIN_ROLLING;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private MixedCluster cluster;
   private RestClient client;
   private List<String> expectedOutcomes;
   private Map<String, String> expectedAnswers;
-  private Release previousRelease;
 
-  /** The newest version that {@link #previousRelease} supports. */
-  private FeatureVersion previousVersion;
-
-  private FeatureVersion initialVersion;
   private int snapshotCount;
 
   @Test
   void clientsNoticeNoStepAndThePreviousReleaseIsRefusedAfterwards(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-    runUpgrade(directory, Release.PREVIOUS, Release.PREVIOUS);
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
-  void olderReleaseRollsDirectly(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-      throws IOException {
-    runUpgrade(directory, Release.OLDER, Release.OLDER);
-  }
-
-  @Test
-  @Tag("long")
-  @EnabledIfSystemProperty(named = MixedCluster.OLDER_RELEASE_PROPERTY, matches = ".+")
-  void previousReleaseRollsAlthoughItWasNeverFinalized(
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-    runUpgrade(directory, Release.OLDER, Release.PREVIOUS);
-  }
-
-  /**
-   * The cluster is created by {@code initialRelease}, and rolled back to {@code rollbackRelease}.
-   */
-  private void runUpgrade(Path directory, Release initialRelease, Release rollbackRelease)
-      throws IOException {
-    previousRelease = rollbackRelease;
     try (var mixedCluster = new MixedCluster(directory, NODE_COUNT)) {
       cluster = mixedCluster;
       client = cluster.getClients().getFirst();
       for (LocalNode node : cluster.getNodes()) {
-        cluster.launchNode(node, initialRelease);
+        cluster.launchNode(node, Release.PREVIOUS);
       }
       cluster.waitUntilGreen();
-      if (initialRelease != previousRelease) {
-        for (LocalNode node : cluster.getNodes()) {
-          node.stop();
-          cluster.launchNode(node, previousRelease);
-          cluster.waitUntilGreen();
-        }
-      }
+
       client
           .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\"backups\"}}")
           .requireSuccess();
-      previousVersion = fetchVersion("max_feature_version");
-      initialVersion = fetchVersion("feature_version");
+
       expectedOutcomes = FixedRequests.sendWrites(client);
       expectedAnswers = FixedRequests.sendSearches(client);
 
@@ -108,17 +69,15 @@ final class RollingUpgradeIT {
           1,
           directory,
           () -> {
-            try (var balancedClient = new BalancedClient(cluster)) {
-              for (Release release : List.of(Release.CURRENT, previousRelease, Release.CURRENT)) {
-                rollNodes(release, balancedClient);
+            try (var _ = new BalancedClient(cluster.getClients())) {
+              for (Release release : List.of(Release.CURRENT, Release.PREVIOUS, Release.CURRENT)) {
+                rollNodes(release);
               }
             }
             finalizeDuringACrash();
           });
 
-      assertThat(expectedOutcomes.getLast())
-          .isEqualTo(initialVersion == FeatureVersion.V3 ? "400" : "200");
-      assertThat(FixedRequests.writeInferredNumber(client, "19.99")).isEqualTo(200);
+      assertThat(FixedRequests.sendWrites(client)).isEqualTo(expectedOutcomes);
       assertLastSnapshotRestores();
       assertPreviousReleaseCannotJoin();
       assertPreviousReleaseCannotStart();
@@ -151,18 +110,14 @@ final class RollingUpgradeIT {
     }
   }
 
-  private void rollNodes(Release release, BalancedClient balancedClient) throws IOException {
+  private void rollNodes(Release release) throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       String snapshotPath = "/_snapshot/backups/step-" + snapshotCount++;
       client.put(snapshotPath, "{\"indices\":\"balanced,faults-1\"}").requireSuccess();
-      balancedClient.setExcludedClient(
-          release == Release.CURRENT && previousVersion == FeatureVersion.V3
-              ? node.getClient()
-              : null);
+
       node.stop();
       cluster.launchNode(node, release);
       cluster.waitUntilGreen();
-      balancedClient.setExcludedClient(null);
 
       assertThat(FixedRequests.sendWrites(node.getClient())).isEqualTo(expectedOutcomes);
       for (RestClient coordinator : cluster.getClients()) {
@@ -184,14 +139,16 @@ final class RollingUpgradeIT {
     RestResponse refusal = client.post(FINALIZE, "");
     assertThat(refusal.status()).isEqualTo(409);
     assertThat(refusal.body())
-        .contains("[node-1] runs release " + previousVersion.getRelease())
+        .contains("[node-1] runs release " + PREVIOUS_VERSION.getRelease())
         .doesNotContain("node-0");
-    assertThat(fetchUpgrade().get("feature_version").asInt()).isEqualTo(initialVersion.getNumber());
-    assertThat(fetchUpgrade().get("min_release").asString()).isEqualTo(initialVersion.getRelease());
+    assertThat(fetchUpgrade().get("feature_version").asInt())
+        .isEqualTo(PREVIOUS_VERSION.getNumber());
+    assertThat(fetchUpgrade().get("min_release").asString())
+        .isEqualTo(PREVIOUS_VERSION.getRelease());
     assertThat(client.get("/_cat/nodes?h=name,release").body())
         .contains(
             "node-0 " + FeatureVersion.LATEST.getRelease(),
-            "node-1 " + previousVersion.getRelease());
+            "node-1 " + PREVIOUS_VERSION.getRelease());
     assertThat(client.get("/metrics").body()).contains("kavra_cluster_upgrade_finalized 0.0");
   }
 
@@ -235,7 +192,7 @@ final class RollingUpgradeIT {
 
   private void assertPreviousReleaseCannotJoin() throws IOException {
     LocalNode joiner = cluster.defineNode(NODE_COUNT);
-    cluster.launchNode(joiner, previousRelease);
+    cluster.launchNode(joiner, Release.PREVIOUS);
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
@@ -243,9 +200,8 @@ final class RollingUpgradeIT {
                 assertThat(joiner.getLogFile())
                     .content()
                     .contains(
-                        previousVersion == FeatureVersion.V3
-                            ? "protocol version is 5, expected 3"
-                            : "the peer uses feature versions 5 to 5"));
+                        "the peer uses feature versions %1$d to %1$d"
+                            .formatted(FeatureVersion.LATEST.getNumber())));
     joiner.kill();
     assertThat(fetchUpgrade().get("nodes")).hasSize(NODE_COUNT);
   }
@@ -253,31 +209,15 @@ final class RollingUpgradeIT {
   private void assertPreviousReleaseCannotStart() throws IOException {
     LocalNode node = cluster.getNodes().getLast();
     node.stop();
-    Map<Path, HashCode> hashes = hashFiles(node.getDataDirectory());
-    assertThat(cluster.launchNode(node, previousRelease).onExit()).succeedsWithin(TIMEOUT);
+    Map<Path, HashCode> hashes = MixedCluster.hashFiles(node);
+    assertThat(cluster.launchNode(node, Release.PREVIOUS).onExit()).succeedsWithin(TIMEOUT);
     assertThat(node.getLogFile())
         .content()
         .contains("has format version " + FeatureVersion.LATEST.getNumber());
-    assertThat(hashFiles(node.getDataDirectory())).isEqualTo(hashes);
-  }
-
-  private FeatureVersion fetchVersion(String memberName) {
-    return client.get("/_kavra/upgrade").status() == 200
-        ? FeatureVersion.fromNumber(fetchUpgrade().get(memberName).asInt())
-        : FeatureVersion.IMPLICIT;
+    assertThat(MixedCluster.hashFiles(node)).isEqualTo(hashes);
   }
 
   private JsonNode fetchUpgrade() {
     return client.get("/_kavra/upgrade").requireSuccess();
-  }
-
-  private static Map<Path, HashCode> hashFiles(Path directory) throws IOException {
-    Map<Path, HashCode> hashes = new TreeMap<>();
-    for (Path path : MoreFiles.fileTraverser().breadthFirst(directory)) {
-      if (Files.isRegularFile(path)) {
-        hashes.put(path, MoreFiles.asByteSource(path).hash(Hashing.crc32c()));
-      }
-    }
-    return hashes;
   }
 }

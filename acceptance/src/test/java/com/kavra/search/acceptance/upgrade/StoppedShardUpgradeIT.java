@@ -29,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Upgrades clusters in which a log entry has stopped a shard or a node of release 0.4.0. */
 @Tag("long")
-@EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
+@EnabledIfSystemProperty(named = PreviousRelease.OLDER_PROPERTY, matches = ".+")
 final class StoppedShardUpgradeIT {
   private static final int NODE_COUNT = 2;
   private static final String HEAP = "384m";
@@ -59,7 +59,7 @@ final class StoppedShardUpgradeIT {
       throws Exception {
     int basePort = TestCluster.findBasePort(NODE_COUNT);
     try {
-      PreviousRelease.runClusterCommand(
+      PreviousRelease.runOlderClusterCommand(
           "start",
           directory,
           "--nodes=" + NODE_COUNT,
@@ -73,7 +73,7 @@ final class StoppedShardUpgradeIT {
       await().atMost(Duration.ofMinutes(1)).until(() -> hasLogged(nodes, trigger.loggedError));
       nodes.forEach(LocalNode::kill);
     } finally {
-      PreviousRelease.runClusterCommand("stop", directory);
+      PreviousRelease.runOlderClusterCommand("stop", directory);
     }
 
     try (TestCluster cluster =

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An index of the previous release keeps the meaning of its dates and tokens. */
-@EnabledIfSystemProperty(named = PreviousRelease.PROPERTY, matches = ".+")
+/** An index of release 0.3.0 or 0.4.0 keeps the meaning of its dates and tokens. */
+@EnabledIfSystemProperty(named = PreviousRelease.OLDER_PROPERTY, matches = ".+")
 final class StoredRulesUpgradeIT {
   private static final int DOCUMENT_COUNT = 40;
   private static final String DEFINITION =
@@ -50,7 +50,7 @@ final class StoredRulesUpgradeIT {
     Path clusterDirectory = directory.resolve("cluster");
     String repositoryRoot = directory.resolve("backups").toString();
     try {
-      PreviousRelease.runClusterCommand(
+      PreviousRelease.runOlderClusterCommand(
           "start",
           clusterDirectory,
           "--nodes=1",
@@ -66,7 +66,7 @@ final class StoredRulesUpgradeIT {
           .requireSuccess();
       client.put("/_snapshot/backups/before?wait_for_completion=true", "").requireSuccess();
     } finally {
-      PreviousRelease.runClusterCommand("stop", clusterDirectory);
+      PreviousRelease.runOlderClusterCommand("stop", clusterDirectory);
     }
 
     try (TestCluster cluster =

@@ -193,7 +193,7 @@ public final class LocalCluster {
     return node.launch(installation, command);
   }
 
-  /** Throws if a release before 0.3.0 runs, because no node of this release could join it. */
+  /** Throws if a release before 0.5.0 runs, because no node of this release could join it. */
   public void checkRunningReleases() {
     getNodes().stream().filter(LocalNode::isRunning).forEach(LocalNode::fetchCompatibleInfo);
   }

@@ -26,7 +26,8 @@ public record LocalNode(int index, Path directory, int httpPort) {
   private static final String HOST = "127.0.0.1";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
-  private static final List<String> RELEASES_WITHOUT_ROLLING_UPGRADE = List.of("0.1.0", "0.2.0");
+  private static final List<String> RELEASES_WITHOUT_ROLLING_UPGRADE =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
   private static final int LOG_TAIL_LINE_COUNT = 10;
 
   public String getName() {

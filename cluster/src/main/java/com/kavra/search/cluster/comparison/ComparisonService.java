@@ -81,9 +81,7 @@ public final class ComparisonService {
     }
     ComparisonApplier comparisons = replica.getStateMachine().getComparisons();
     return DigestPoll.DigestReply.fromScan(
-        comparisons.findDigest(request.comparisonId()),
-        comparisons.isUnconfirmedCopy()
-            && mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5));
+        comparisons.findDigest(request.comparisonId()), comparisons.isUnconfirmedCopy());
   }
 
   private static CompletableFuture<LeaderReply<ComparisonState>> getStateOfLeader(

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.controller;
 
+import com.kavra.search.model.FeatureVersion;
 import java.time.Duration;
 
 /**
@@ -10,14 +11,26 @@ import java.time.Duration;
  * @param maxMovesPerNode the batches of partition moves that one node takes part in at a time
  * @param maxMovesPerHost the same for all nodes with one advertised host, which share its cores and
  *     disk
+ * @param minFeatureVersion the version to which an older cluster moves by itself. A test lowers it,
+ *     to run an older version with every member up.
  */
 public record ControllerSettings(
-    Duration repairDelay, Duration rebalanceDelay, int maxMovesPerNode, int maxMovesPerHost) {
+    Duration repairDelay,
+    Duration rebalanceDelay,
+    int maxMovesPerNode,
+    int maxMovesPerHost,
+    FeatureVersion minFeatureVersion) {
   public static final ControllerSettings DEFAULT =
-      new ControllerSettings(Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8);
+      new ControllerSettings(
+          Duration.ofSeconds(60), Duration.ofSeconds(5), 2, 8, FeatureVersion.MIN_ROLLING);
 
   public ControllerSettings withDelays(Duration newRepairDelay, Duration newRebalanceDelay) {
     return new ControllerSettings(
-        newRepairDelay, newRebalanceDelay, maxMovesPerNode, maxMovesPerHost);
+        newRepairDelay, newRebalanceDelay, maxMovesPerNode, maxMovesPerHost, minFeatureVersion);
+  }
+
+  public ControllerSettings withMinFeatureVersion(FeatureVersion newVersion) {
+    return new ControllerSettings(
+        repairDelay, rebalanceDelay, maxMovesPerNode, maxMovesPerHost, newVersion);
   }
 }

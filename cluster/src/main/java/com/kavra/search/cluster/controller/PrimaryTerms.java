@@ -66,7 +66,7 @@ final class PrimaryTerms {
       }
       changes.add(new MapChange.PutIndex(next));
     }
-    if (aliases.isEmpty() || !map.getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+    if (aliases.isEmpty()) {
       return Set.of();
     }
     IndexNameResolver nextResolver = map.applyChanges(changes).getNameResolver();
@@ -90,9 +90,7 @@ final class PrimaryTerms {
     Set<IndexId> newWriteIndices = findNewWriteIndices(map, definitions, deletedIndices);
     long operationId = firstOperationId;
     for (IndexMetadata next : definitions) {
-      boolean needsTerm =
-          map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
-              && (newWriteIndices.contains(next.id()) || acquiresUsedName(map, next));
+      boolean needsTerm = newWriteIndices.contains(next.id()) || acquiresUsedName(map, next);
       assigned.add(
           needsTerm
               ? next.withPredecessorCount(Math.max(operationId++, next.predecessorCount() + 1))

@@ -112,12 +112,10 @@ final class SchemaChangePlanner {
   void retainSource(IndexMetadata retained, IndexId destinationId) {
     checkNewIndexName(retained);
     retainedSource = retained;
-    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
-      preparations.add(
-          new MapChange.AddRetainedSource(
-              new RetainedSource(
-                  retained.id(), retained.name(), retained.schema().epoch(), destinationId)));
-    }
+    preparations.add(
+        new MapChange.AddRetainedSource(
+            new RetainedSource(
+                retained.id(), retained.name(), retained.schema().epoch(), destinationId)));
   }
 
   /** Makes the request fail if the copies of a shard of {@code indexIds} differ. */
@@ -175,10 +173,8 @@ final class SchemaChangePlanner {
     preparations.addAll(LayoutPlanner.planNewIndex(map, index));
     putIndex(index.asOpen(aliases));
     aliases.forEach(this::checkNewAlias);
-    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
-      // SchemaCoordinator adds them once the new shards exist, so a stalled creation holds none.
-      updatedIndices.keySet().removeIf(indexId -> !indexId.equals(index.id()));
-    }
+    // SchemaCoordinator adds them once the new shards exist, so a stalled creation holds none.
+    updatedIndices.keySet().removeIf(indexId -> !indexId.equals(index.id()));
     checkWriteIndices();
   }
 

@@ -52,7 +52,6 @@ final class SnapshotCoordinator {
 
   private final SnapshotResumptions resumptions;
 
-  private final SnapshotAliases aliases = new SnapshotAliases();
   private final Set<String> cleanedJobIds = new HashSet<>();
   private final Map<String, Long> openingDeadlinesByJobId = new HashMap<>();
 
@@ -71,7 +70,7 @@ final class SnapshotCoordinator {
   }
 
   void reconcile(ClusterMap map) {
-    aliases.recordNewJobs(map);
+
     cleanedJobIds.removeIf(jobId -> map.findSnapshotJob(jobId) == null);
     openingDeadlinesByJobId.keySet().removeIf(jobId -> !map.isSnapshotJobActive(jobId));
     context.commitIfNeeded("fail a restore", SnapshotPlanner::planRestoreFailure);
@@ -148,13 +147,13 @@ final class SnapshotCoordinator {
   private CompletableFuture<ClusterMap> runJob(SnapshotJob job) {
     BooleanSupplier isActive =
         () -> !isStopped.getAsBoolean() && context.getMap().isSnapshotJobActive(job.id());
-    SnapshotJob completeJob = aliases.addAliases(job);
+
     return resumptions
         .recordResumption(job)
         .thenCompose(
             _ ->
                 isActive.getAsBoolean()
-                    ? runner.runJob(completeJob, isActive)
+                    ? runner.runJob(job, isActive)
                     : failedFuture(
                         ErrorType.UNAVAILABLE.createException(
                             "the job or its controller has ended")))

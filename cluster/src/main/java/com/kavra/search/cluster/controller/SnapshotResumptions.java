@@ -3,7 +3,6 @@ package com.kavra.search.cluster.controller;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.SnapshotJob;
@@ -37,8 +36,7 @@ final class SnapshotResumptions {
 
   /** Completes once {@code job} may run, or fails if it has had too many controllers. */
   CompletableFuture<Void> recordResumption(SnapshotJob job) {
-    if (!uncountedJobIds.contains(job.id())
-        || !context.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+    if (!uncountedJobIds.contains(job.id())) {
       return completedFuture(null);
     }
     if (job.resumeCount() >= MAX_RESUME_COUNT) {

@@ -14,7 +14,6 @@ import com.kavra.search.cluster.planner.PlacementProblems;
 import com.kavra.search.cluster.planner.ReplicaStates;
 import com.kavra.search.cluster.planner.VoterPlanner;
 import com.kavra.search.cluster.shard.ShardService;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -104,26 +103,21 @@ final class StatusBuilder {
     List<ShardId> divergentShards =
         map.getShards().stream().filter(context.reports()::isDivergent).map(ShardInfo::id).toList();
     List<NodeId> degradedNodes =
-        map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
-            ? map.getNodes().stream()
-                .map(NodeInfo::id)
-                .filter(context.reports()::isDegraded)
-                .toList()
-            : List.of();
+        map.getNodes().stream().map(NodeInfo::id).filter(context.reports()::isDegraded).toList();
     List<ShardId> uncomparedShards =
         map.getShards().stream()
             .filter(context.reports()::isComparisonIncomplete)
             .map(ShardInfo::id)
             .toList();
-    boolean isVersion5 = map.getFeatureVersion().isAtLeast(FeatureVersion.V5);
+
     return new HealthSummary(
         health,
         unavailableShards,
         divergentShards,
         degradedNodes,
         uncomparedShards,
-        isVersion5 ? describePlacement(map) : List.of(),
-        isVersion5 ? listRefusedJoiners(map) : List.of());
+        describePlacement(map),
+        listRefusedJoiners(map));
   }
 
   /**

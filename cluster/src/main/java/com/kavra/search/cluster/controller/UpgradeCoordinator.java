@@ -24,6 +24,9 @@ import java.util.concurrent.CompletableFuture;
  *   <li>Each index gets it by a schema change, which every shard logs.
  * </ol>
  *
+ * <p>A cluster below {@link FeatureVersion#MIN_ROLLING} takes these steps to that version without a
+ * request, once every member answers.
+ *
  * <p>Confined to the control executor.
  */
 record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) {
@@ -66,6 +69,10 @@ record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) 
   }
 
   void reconcile(ClusterMap map) {
+    if (!map.getRequiredFeatureVersion().isAtLeast(context.settings().minFeatureVersion())
+        && map.getMembers().stream().map(NodeInfo::id).allMatch(map::isReachable)) {
+      context.tasks().startTask("require minimum feature version", () -> requireMinVersion(map));
+    }
     if (map.getFeatureVersion() != map.getRequiredFeatureVersion()) {
       context.tasks().startTask("raise feature version", () -> raiseFeatureVersion(map));
     }
@@ -82,6 +89,18 @@ record UpgradeCoordinator(ControllerContext context, SchemaCoordinator schemas) 
                         context.getNanos() + STEP_TIMEOUT.toNanos()));
       }
     }
+  }
+
+  /** Until this step, the handshake admits no earlier release, so an answer proves the release. */
+  private CompletableFuture<ClusterMap> requireMinVersion(ClusterMap map) {
+    return UpgradeMessages.fetchReleases(context.environment(), map.getMembers())
+        .thenApply(
+            releases ->
+                new ControllerRequest.FinalizeUpgrade(
+                    context.settings().minFeatureVersion(), List.copyOf(releases.keySet())))
+        .thenCompose(
+            request ->
+                context.committer().commitChanges(current -> planFinalization(current, request)));
   }
 
   private CompletableFuture<ClusterMap> raiseFeatureVersion(ClusterMap map) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.HealthSummary;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.transport.MessageType;
@@ -73,8 +72,7 @@ public final class HealthMonitor {
   }
 
   private boolean isAbstaining() {
-    return mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)
-        && !listAwaitedVoters.get().isEmpty();
+    return !listAwaitedVoters.get().isEmpty();
   }
 
   private void runCheck() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.EvictingQueue;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.transport.MessageType;
@@ -49,14 +48,14 @@ final class PeerCapacity {
     samples.add(new Sample(usedCores, Math.max(0, availableCores - usedCores)));
   }
 
-  /** Completes on the executor. It gives true before feature version 5, whose peers cannot tell. */
+  /** Completes on the executor. */
   CompletableFuture<Boolean> checkSpareCapacity(ClusterMap map, Duration timeout) {
     List<NodeInfo> peers =
         PeerComparison.listShardPeers(map, environment.getLocalNodeId()).stream()
             .filter(map::isReachable)
             .map(map::getNode)
             .toList();
-    if (peers.isEmpty() || !map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+    if (peers.isEmpty()) {
       return completedFuture(true);
     }
     return environment

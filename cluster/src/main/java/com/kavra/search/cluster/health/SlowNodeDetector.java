@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -113,7 +112,6 @@ public final class SlowNodeDetector {
   private void compareIfSuspected() {
     ClusterMap map = mapSource.getMap();
     if (isComparing
-        || !map.getFeatureVersion().isAtLeast(FeatureVersion.V4)
         || (health.getCondition() != NodeCondition.SLOW && createReport().computeSlowness() < 1)) {
       return;
     }

@@ -312,9 +312,7 @@ final class JobAttempt {
    * the third loss on it first waits, so that lost nodes can return, and other faults can end.
    */
   CompletableFuture<Void> recordLostAttempt() {
-    if (start != Start.RESUMED
-        || shouldStop()
-        || !context.mapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
+    if (start != Start.RESUMED || shouldStop()) {
       return completedFuture(null);
     }
     long endNanos =

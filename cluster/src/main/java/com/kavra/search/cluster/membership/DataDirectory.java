@@ -56,7 +56,6 @@ public final class DataDirectory {
   private static final String RESERVED_SPACE = "reserved-space";
   private static final String QUARANTINE = "quarantine";
 
-  /** Outside {@link #QUARANTINE}, whose entries release 0.4.0 deletes after a rollback. */
   private static final String QUARANTINED_REPLICAS = "quarantined-replicas";
 
   private static final String TRASH = "trash";
@@ -92,6 +91,15 @@ public final class DataDirectory {
   public static boolean isEmpty(Path root) {
     return !DurableFiles.existsUnchecked(root.resolve(MEMBER))
         && listEntries(root.resolve(QUARANTINE)).isEmpty();
+  }
+
+  /** Returns the stored map, or an empty one if it is absent or damaged. Changes no file. */
+  public static ClusterMap readStoredMap(Path root) {
+    try {
+      return ClusterMap.EMPTY.apply(getMembershipFile(root.resolve(MEMBER)).read().map());
+    } catch (CorruptStateException _) {
+      return ClusterMap.EMPTY;
+    }
   }
 
   /**

@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.membership;
 
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.transport.MessageType;
 import java.io.BufferedOutputStream;
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A file that keeps the disk space for the votes and log entries of an index deletion. It is
  * deleted only when a client requests one, so that whatever fills the disk cannot take the space
- * first. Needs feature version 5. Thread-safe.
+ * first. Thread-safe.
  */
 public final class DeletionReserve {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeletionReserve.class);
@@ -48,11 +47,9 @@ public final class DeletionReserve {
    */
   public static CompletableFuture<Boolean> requestRelease(
       NodeEnvironment environment, ClusterMap map) {
-    return map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
-        ? environment
-            .askNodes(map.getNodes(), RELEASE, true, RELEASE_TIMEOUT)
-            .thenApply(answers -> answers.containsValue(true))
-        : CompletableFuture.completedFuture(false);
+    return environment
+        .askNodes(map.getNodes(), RELEASE, true, RELEASE_TIMEOUT)
+        .thenApply(answers -> answers.containsValue(true));
   }
 
   void registerHandler(NodeEnvironment environment) {

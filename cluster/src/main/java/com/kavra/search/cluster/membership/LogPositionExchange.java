@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -24,8 +23,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Tells a voter that cannot prove its disk current where the logs of its peers end (I11). A log
  * that is lost for good counts as empty and unproven, because waiting for it would save no entry.
- * Its own messages need feature version 5. Before that, it uses one of the recovery, and detects no
- * replaced node. Confined to the control executor.
+ * Confined to the control executor.
  */
 final class LogPositionExchange {
   /** Fails with a 503 if the receiver's log has yet to open. */
@@ -69,19 +67,13 @@ final class LogPositionExchange {
     environment
         .transport()
         .register(GET_NODE_ID, (_, _) -> completedFuture(environment.getLocalNodeId()));
-    var recoveryRequests = new RecoveryPositionRequests(executor, host, REQUEST_TIMEOUT);
+
     host.setPositionSource(
         (voter, groupId) ->
-            (hasFeatureVersion5()
-                    ? environment
-                        .transport()
-                        .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
-                    : recoveryRequests.fetchLogEnd(voter, groupId))
+            environment
+                .transport()
+                .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
                 .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor));
-  }
-
-  private boolean hasFeatureVersion5() {
-    return localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
   }
 
   private LogEnd getLastPosition(GroupId groupId) {
@@ -105,7 +97,6 @@ final class LogPositionExchange {
       return completedFuture(LogEnd.LOST);
     }
     if (node != null
-        && hasFeatureVersion5()
         && KavraException.unwrap(failure) instanceof TransportException
         && recentlyCheckedNodes.add(voter)) {
       checkAddress(node);

@@ -38,13 +38,14 @@ public final class MembershipMessages {
    *
    * @param mapVersion the node's version after the poll's updates
    * @param unusableReplicas the groups whose replica must be deleted and copied again
-   * @param maxReplicaCount unlimited; only a controller of release 0.3.0 reads it
+   * @param maxReplicaCount unlimited and unused; a controller of release 0.5.0 needs it to decode
+   *     the report
    * @param hasFailingDisk whether writes to its data directory fail or hang
    * @param lacksDiskReserve true from when it loses the disk reserve until twice that is free
    * @param spareDiskBytes its free disk space less 1.25 times the reserve; may be negative
    * @param reachesController false if its own requests to the sender of the poll fail
-   * @param columnMemory null before feature version 4
-   * @param resources null before feature version 4
+   * @param columnMemory null from a node of release 0.5.0 that has no map yet
+   * @param resources null likewise
    */
   public record NodeReport(
       long mapVersion,

@@ -8,7 +8,6 @@ import com.kavra.search.cluster.membership.MembershipMessages.Poll;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.shard.state.ShardDirectory;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -205,7 +204,7 @@ public final class MembershipService {
     lacksDiskReserve =
         directory.getFreeBytes() < requiredBytes
             || reports.stream().anyMatch(ReplicaReport::lacksSpaceToJoin);
-    boolean isVersion4 = localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4);
+
     return new NodeReport(
         localMap.getMap().getVersion(),
         reports,
@@ -215,8 +214,8 @@ public final class MembershipService {
         lacksDiskReserve,
         directory.getFreeBytes() - diskReserveBytes * 5 / 4,
         outboundCheck.checkLink(controller),
-        isVersion4 ? host.measureColumnMemory() : null,
-        isVersion4 ? host.measureResources() : null);
+        host.measureColumnMemory(),
+        host.measureResources());
   }
 
   private void checkPeriodically() {
@@ -235,9 +234,7 @@ public final class MembershipService {
     ClusterMap oldMap = previousMap;
     previousMap = map;
     updateAddresses(oldMap, map);
-    if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
-      directory.getDeletionReserve().enable(diskReserveBytes);
-    }
+    directory.getDeletionReserve().enable(diskReserveBytes);
     if (map.findNode(localNode.id()) != null) {
 
       deleteQuarantineIfReplaced(map);

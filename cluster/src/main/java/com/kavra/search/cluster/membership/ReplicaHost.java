@@ -8,7 +8,6 @@ import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.group.DurableIndexes;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,12 +51,6 @@ public interface ReplicaHost {
 
   /** Returns the end of the log of an open replica, or null if none is open. */
   @Nullable LogEnd findLogEnd(GroupId groupId);
-
-  /**
-   * Asks {@code voter} for the end of its log with a message of every release, which proves no log.
-   * The result is {@link LogEnd#LOST} if that replica is beyond repair.
-   */
-  CompletableFuture<LogEnd> fetchRecoveryPosition(NodeId voter, GroupId groupId, Duration timeout);
 
   /** See {@code ReplicationService#setSoleVoterCheck}. */
   void setSoleVoterCheck(Predicate<GroupId> check);

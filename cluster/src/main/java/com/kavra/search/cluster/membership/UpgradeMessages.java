@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.membership;
 
-import com.google.common.collect.Maps;
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.cluster.metadata.LocalClusterMap;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The messages of an upgrade. A node of release 0.3.0 fails them as not delivered. */
+/** The messages of an upgrade. */
 public final class UpgradeMessages {
   /** From the controller. Returns whether the receiver's stored map requires the version. */
   public static final MessageType<FeatureVersion, Boolean> STORE_VERSION =
@@ -27,22 +26,12 @@ public final class UpgradeMessages {
 
   private UpgradeMessages() {}
 
-  /**
-   * Returns the release of each of {@code nodes} that answers a probe which every release knows.
-   */
+  /** Returns the release of each of {@code nodes} that answers. */
   public static CompletableFuture<Map<NodeId, NodeRelease>> fetchReleases(
       NodeEnvironment environment, List<NodeInfo> nodes) {
-    return environment
-        .askNodes(nodes, OutboundCheck.PROBE, true, TIMEOUT)
-        .thenCombine(
-            environment.askNodes(nodes, GET_RELEASE, true, TIMEOUT),
-            (probes, releases) ->
-                Maps.toMap(
-                    probes.keySet(),
-                    nodeId -> releases.getOrDefault(nodeId, NodeRelease.IMPLICIT)));
+    return environment.askNodes(nodes, GET_RELEASE, true, TIMEOUT);
   }
 
-  /** Must precede the handler of the probe, or a starting node would pass for release 0.3.0. */
   static void registerReleaseHandler(Transport transport) {
     transport.register(GET_RELEASE, (_, _) -> CompletableFuture.completedFuture(NodeRelease.LOCAL));
   }

@@ -12,14 +12,12 @@ import com.kavra.search.cluster.membership.ReplicaReport.GenerationLoad;
 import com.kavra.search.cluster.membership.ResourceReport;
 import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.planner.CreationPacing;
-import com.kavra.search.cluster.recovery.RecoveryMessages;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardReport;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.state.ComparisonApplier;
 import com.kavra.search.engine.EngineFactory;
 import com.kavra.search.engine.PartitionStatistics;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -35,7 +33,6 @@ import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -200,12 +197,6 @@ final class LocalReplicas implements ReplicaHost {
   }
 
   @Override
-  public CompletableFuture<LogEnd> fetchRecoveryPosition(
-      NodeId voter, GroupId groupId, Duration timeout) {
-    return RecoveryMessages.fetchLastPosition(environment.transport(), voter, groupId, timeout);
-  }
-
-  @Override
   public void setSoleVoterCheck(Predicate<GroupId> check) {
     replication.setSoleVoterCheck(check);
   }
@@ -304,12 +295,7 @@ final class LocalReplicas implements ReplicaHost {
         report.group(),
         replica.isSuspendedLeader(),
         comparisons.getState().hasUnresolvedDivergence(),
-        comparisons.isRepeatedlyIncomplete()
-            && replica
-                .getStateMachine()
-                .getMetadata()
-                .getFeatureVersion()
-                .isAtLeast(FeatureVersion.V5),
+        comparisons.isRepeatedlyIncomplete(),
         report.appliedIndex(),
         report.documentCount(),
         partitionsByGeneration.values().stream()

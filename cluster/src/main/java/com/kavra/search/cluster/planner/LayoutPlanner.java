@@ -3,7 +3,6 @@ package com.kavra.search.cluster.planner;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -92,7 +91,7 @@ public final class LayoutPlanner {
             Math.min(index.getCopyCount(), candidates.size()),
             minShardCount,
             maxSetCount,
-            !isCopyCountFixed && canStoreChoice());
+            !isCopyCountFixed);
     if (isCopyCountFixed) {
       choice = limits.spreadPartitions("index.number_of_replicas was set");
     } else if (currentShards.isEmpty()) {
@@ -261,14 +260,8 @@ public final class LayoutPlanner {
         new MapChange.PutPlacement(
             index.id(),
             new IndexPlacement(
-                computeFingerprint(/* includesZones= */ true),
-                /* manual= */ false,
-                canStoreChoice() ? choice : null)));
+                computeFingerprint(/* includesZones= */ true), /* manual= */ false, choice)));
     return changes;
-  }
-
-  private boolean canStoreChoice() {
-    return map.getFeatureVersion().isAtLeast(FeatureVersion.V4);
   }
 
   /** Returns one replica set for each shard that the index should have. */

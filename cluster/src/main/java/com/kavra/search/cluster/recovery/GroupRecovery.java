@@ -2,13 +2,10 @@ package com.kavra.search.cluster.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Maps;
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.NodeEnvironment;
-import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.cluster.RecoveredGroup;
-import com.kavra.search.cluster.membership.UpgradeMessages;
 import com.kavra.search.cluster.metadata.MapExchange;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ForceRequest;
 import com.kavra.search.cluster.recovery.RecoveryMessages.ReplicaPosition;
@@ -20,7 +17,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
-import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.NodeState;
@@ -32,7 +28,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -197,46 +192,6 @@ record GroupRecovery(
     CompletableFuture<T> result = new CompletableFuture<>();
     runAttempt(step, environment.executor().getMonotonicNanos() + STEP_TIMEOUT.toNanos(), result);
     return result;
-  }
-
-  /**
-   * Fails with a 409 that names {@code cause} while a remaining node runs a release without {@code
-   * version}. The upgrade need not be finalized.
-   */
-  CompletableFuture<Void> requireRelease(FeatureVersion version, String cause) {
-    ClusterMap map = mapSource.getMap();
-    if (map.getFeatureVersion().isAtLeast(version)) {
-      return completedFuture(null);
-    }
-    List<NodeInfo> nodes =
-        map.getMembers().stream()
-            .filter(node -> !plan.expelledNodes().contains(node.id()))
-            .toList();
-    return retryWhileUnavailable(() -> fetchEveryRelease(nodes))
-        .thenAccept(
-            releases -> {
-              List<NodeId> olderNodes =
-                  List.copyOf(
-                      Maps.filterValues(releases, release -> !release.supportsVersion(version))
-                          .keySet());
-              if (!olderNodes.isEmpty()) {
-                throw ErrorType.VERSION_CONFLICT.createException(
-                    "%s, so the release on nodes %s could lose data; upgrade them, and run the recovery again",
-                    cause, map.getSortedNodeNames(olderNodes));
-              }
-            });
-  }
-
-  private CompletableFuture<Map<NodeId, NodeRelease>> fetchEveryRelease(List<NodeInfo> nodes) {
-    return UpgradeMessages.fetchReleases(environment, nodes)
-        .thenApply(
-            releases -> {
-              if (releases.size() < nodes.size()) {
-                throw ErrorType.UNAVAILABLE.createException(
-                    "a node did not report its release; request the plan again");
-              }
-              return releases;
-            });
   }
 
   CompletableFuture<Void> awaitAll(Stream<CompletableFuture<?>> steps) {

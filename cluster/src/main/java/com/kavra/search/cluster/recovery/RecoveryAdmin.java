@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.recovery;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,14 +11,12 @@ import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.ShardInfo;
-import com.kavra.search.model.job.JobAction;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -143,43 +140,13 @@ public final class RecoveryAdmin {
 
   private CompletableFuture<Void> runPlan(
       RecoveryPlan plan, Map<NodeId, Survey> surveys, RecoveryPlan confirmedPlan) {
-    return checkLiveReindexes(plan)
-        .thenCompose(_ -> checkMetadataRecovery(plan))
-        .thenCompose(
-            _ -> new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys).start())
+    return new RecoveryRun(environment, mapSource, admin, shardClient, plan, surveys)
+        .start()
         .thenCompose(
             needsAnotherPlan ->
                 needsAnotherPlan
                     ? recoverShardsOfNewMap(confirmedPlan, surveys.keySet())
                     : completedFuture(null));
-  }
-
-  /** A controller of release 0.4.0 publishes a swap even if its destination has lost writes. */
-  private CompletableFuture<Void> checkLiveReindexes(RecoveryPlan plan) {
-    return plan.map().getJobs().stream()
-        .filter(
-            job ->
-                job.isActive()
-                    && requireNonNull(job.plan()).request().action() instanceof JobAction.Replace)
-        .findFirst()
-        .map(
-            job ->
-                new GroupRecovery(environment, mapSource, admin, plan)
-                    .requireRelease(
-                        FeatureVersion.V5,
-                        "task [%s] is a live reindex".formatted(job.getTaskId())))
-        .orElseGet(() -> completedFuture(null));
-  }
-
-  /**
-   * A controller of release 0.4.0 removes a shard that is empty only in a recovered map, unless the
-   * recovery asks that shard in time.
-   */
-  private CompletableFuture<Void> checkMetadataRecovery(RecoveryPlan plan) {
-    return plan.findMetadataGroup().isEmpty()
-        ? completedFuture(null)
-        : new GroupRecovery(environment, mapSource, admin, plan)
-            .requireRelease(FeatureVersion.V5, "the metadata group is lost");
   }
 
   /** Asks every member, and gives this node the newest map that any of them has. */

@@ -32,7 +32,6 @@ public final class RecoveryMessages {
   static final MessageType<GroupId, ReplicaPosition> GET_POSITION =
       MessageType.ofRecords("recovery.get_position", GroupId.class, ReplicaPosition.class);
 
-  /** Since release 0.4.0. */
   static final MessageType<ShardId, MissingImports> LIST_MISSING_IMPORTS =
       MessageType.ofRecords("recovery.list_missing_imports", ShardId.class, MissingImports.class);
 
@@ -142,8 +141,8 @@ public final class RecoveryMessages {
   private RecoveryMessages() {}
 
   /**
-   * Only the text tells this from the 409 for a log that may be intact, because older releases
-   * cannot decode another error type. They never send this text.
+   * Only the text tells this from the 409 for a log that may be intact, because release 0.5.0 sends
+   * no other error type.
    */
   static KavraException createLostLogException(GroupId groupId) {
     return ErrorType.VERSION_CONFLICT.createException(

@@ -18,7 +18,6 @@ import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.cluster.shard.state.ShardStateMachine;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -105,23 +104,18 @@ public record RecoveryParticipant(
   }
 
   private Survey createSurvey() {
-    boolean hasVersion5 = localMap.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
-    Predicate<ReplicatedGroup<?>> isAbstaining = group -> !group.listAwaitedVoters().isEmpty();
+
     return new Survey(
         localMap.getMap().getVersion(),
         membership.getIrreparableReplicas(),
         membership.getDamagedCheckpoints(),
         listLedGroups(),
         listGroups(group -> group.getStatus().isRecovered() && group.getStatus().failure() == null),
-        listGroups(
-            group ->
-                group.needsCheckpoint()
-                    || group.isWaitingForNewerLog()
-                    || (!hasVersion5 && isAbstaining.test(group))),
+        listGroups(group -> group.needsCheckpoint() || group.isWaitingForNewerLog()),
         listSuspendedGroups(),
         listSoleVoterGroups(),
         listClosedCopies(),
-        hasVersion5 ? listGroups(isAbstaining) : List.of());
+        listGroups(group -> !group.listAwaitedVoters().isEmpty()));
   }
 
   /**

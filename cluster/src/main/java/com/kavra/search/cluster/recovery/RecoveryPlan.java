@@ -10,7 +10,6 @@ import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.cluster.recovery.RecoveryMessages.Survey;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.GroupMembership;
@@ -227,14 +226,9 @@ public record RecoveryPlan(
         || surveys.values().stream().anyMatch(survey -> survey.ledGroups().contains(groupId))) {
       return candidates;
     }
-    boolean hasVersion5 = map.getFeatureVersion().isAtLeast(FeatureVersion.V5);
+
     Set<NodeId> abstainingNodes =
-        Maps.filterValues(
-                surveys,
-                survey ->
-                    (hasVersion5 ? survey.abstainingGroups() : survey.blockedGroups())
-                        .contains(groupId))
-            .keySet();
+        Maps.filterValues(surveys, survey -> survey.abstainingGroups().contains(groupId)).keySet();
     return candidates.stream().filter(node -> !abstainingNodes.contains(node)).toList();
   }
 

@@ -12,7 +12,6 @@ import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -135,15 +134,7 @@ final class ShardSuspension {
     if (!survivor.lacksFiles()) {
       return completedFuture(List.of());
     }
-    // Release 0.3.0 lacks the messages. They store nothing that it could not read after a rollback.
-    return groups
-        .requireRelease(
-            FeatureVersion.V4, "shard %s lacks the files of a move".formatted(shard.id()))
-        .thenCompose(_ -> fetchIncomingMoves(shard, survivor));
-  }
 
-  private CompletableFuture<List<IncomingMove>> fetchIncomingMoves(
-      ShardInfo shard, Survivor survivor) {
     return groups
         .sendRequest(survivor.nodeId(), RecoveryMessages.LIST_MISSING_IMPORTS, shard.id())
         .thenApply(

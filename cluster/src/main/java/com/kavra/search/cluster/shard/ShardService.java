@@ -185,7 +185,7 @@ public final class ShardService {
                 request.shardId(),
                 group ->
                     group
-                        .rebalanceLeadership(request.target())
+                        .transferLeadership(request.target())
                         .thenApply(_ -> new CommandResult.Done())));
     transport.register(
         ShardMessages.GET_LEADER, (_, shardId) -> completedFuture(getLeaderView(shardId)));

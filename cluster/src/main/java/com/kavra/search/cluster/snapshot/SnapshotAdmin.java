@@ -10,7 +10,6 @@ import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.SnapshotContent;
 import com.kavra.search.cluster.snapshot.repository.SnapshotSummary;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.AliasState;
@@ -94,9 +93,7 @@ public final class SnapshotAdmin {
             indices.stream().map(IndexMetadata::id).toList(),
             indices.stream().map(IndexMetadata::name).toList(),
             metadata,
-            context.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)
-                ? indices.stream().map(AliasState::fromIndex).toList()
-                : List.of());
+            indices.stream().map(AliasState::fromIndex).toList());
     return context
         .runOnRepository(repository, files -> files.checkNameUnused(name))
         .whenComplete((_, failure) -> recordRepositoryFailure(failure))

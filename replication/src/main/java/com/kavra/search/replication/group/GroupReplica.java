@@ -227,11 +227,6 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
-  public CompletableFuture<Void> rebalanceLeadership(NodeId target) {
-    return runTransfer(leader -> leader.rebalanceLeadership(target));
-  }
-
-  @Override
   public CompletableFuture<Void> resignLeadership() {
     return runTransfer(GroupLeader::resignLeadership);
   }

@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -65,7 +64,7 @@ public final class ReplicationService {
   private final DurableIndexes durableIndexes = new DurableIndexes();
   private final ApplyBudget applyBudget;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
-  private final AtomicLong lastLeadershipStartNanos = new AtomicLong();
+
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
@@ -189,8 +188,7 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node),
-            lastLeadershipStartNanos);
+            node -> supersededNodes.contains(node));
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
@@ -285,8 +283,7 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node),
-            lastLeadershipStartNanos);
+            node -> supersededNodes.contains(node));
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)

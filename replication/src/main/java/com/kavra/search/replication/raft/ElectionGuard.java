@@ -3,7 +3,6 @@ package com.kavra.search.replication.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogPosition;
 import com.kavra.search.replication.log.LogListener;
@@ -68,8 +67,7 @@ final class ElectionGuard {
 
   void start() {
     survey.askVotersPeriodically();
-    if (context.featureVersionAtOpening().isAtLeast(FeatureVersion.V4)
-        && member.getLastPosition().index() > 0) {
+    if (member.getLastPosition().index() > 0) {
       for (NodeId voter : member.getVoters()) {
         if (!voter.equals(context.getLocalNode())) {
           pendingVoters.add(voter);

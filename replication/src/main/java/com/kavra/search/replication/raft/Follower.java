@@ -24,7 +24,7 @@ final class Follower implements Role {
   private final LogMetadata metadata;
   private final @Nullable NodeId leader;
   private final long timeoutNanos;
-  private final RejectionThrottle rejectionThrottle;
+
   private long lastContactNanos;
   private long round;
 
@@ -46,7 +46,7 @@ final class Follower implements Role {
     this.store = member.getStore();
     this.metadata = store.getMetadata();
     this.leader = leader;
-    this.rejectionThrottle = new RejectionThrottle(context);
+
     this.timeoutNanos =
         leader == null ? member.drawVoteTimeoutNanos() : drawStaggeredTimeoutNanos(member, leader);
   }
@@ -124,7 +124,7 @@ final class Follower implements Role {
       rejectAppend(append);
       return;
     }
-    rejectionThrottle.recordMatchingAppend();
+
     List<LogEntry> entries =
         store.hasMemoryFor(append.entries()) && admitBacklog(append) ? append.entries() : List.of();
     List<LogEntry> newEntries = skipMatchingEntries(entries);
@@ -165,18 +165,14 @@ final class Follower implements Role {
     }
   }
 
-  /** No response is sent before the vote is durable, and a heartbeat needs one in any case. */
   private void rejectAppend(Append append) {
     long previousIndex = append.previousIndex();
-    if (!store.isVoteDurable() || rejectionThrottle.tryReject(previousIndex)) {
-      long retryIndex =
-          previousIndex > metadata.getLastIndex()
-              ? metadata.getLastIndex() + 1
-              : Math.max(metadata.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
-      sendResponse(previousIndex, retryIndex);
-    } else if (append.isHeartbeat()) {
-      sendResponse(AppendResponse.NONE, AppendResponse.NONE);
-    }
+
+    long retryIndex =
+        previousIndex > metadata.getLastIndex()
+            ? metadata.getLastIndex() + 1
+            : Math.max(metadata.getFirstIndexOfTerm(previousIndex), member.getCommitIndex() + 1);
+    sendResponse(previousIndex, retryIndex);
   }
 
   /** {@code index} is that of an entry of the leader which this log lacks. */

@@ -19,7 +19,6 @@ record RaftContext(
     RandomGenerator random,
     RaftSettings settings,
     SendWindows sendWindows,
-    FeatureVersion featureVersionAtOpening,
     Supplier<FeatureVersion> featureVersion) {
 
   NodeId getLocalNode() {

@@ -127,7 +127,6 @@ public final class RaftLogFactory implements LogFactory {
             splitRandom(),
             settings,
             sendWindows,
-            featureVersion,
             () -> featureVersion);
     return CompletableFuture.supplyAsync(
         () -> {

@@ -2,7 +2,6 @@ package com.kavra.search.replication.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import java.time.Duration;
@@ -91,8 +90,7 @@ final class SlowGroupTest {
     int entryCount = 30;
     SimulatedGroup.Node follower =
         group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-    // Before version 5, the follower omits the stale rejections.
-    follower.service.setFeatureVersion(FeatureVersion.V5);
+
     AtomicInteger sentCount = new AtomicInteger();
     group.network.addListener(
         message -> {

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leader of release 0.3.0 or 0.4.0 resends its backlog for each rejection that it receives. */
+/** A follower catches up after a gap in its appends, although its first rejections are lost. */
 @ParameterizedClass(name = "seed {0}")
 @ValueSource(longs = {1, 2, 3, 4})
 final class StaleRejectionTest {
@@ -21,7 +20,6 @@ final class StaleRejectionTest {
   private final SimulatedGroup group;
   private final SimulatedGroup.Node leader;
   private final SimulatedGroup.Node follower;
-  private final AtomicInteger rejectionCount = new AtomicInteger();
 
   StaleRejectionTest(long seed) {
     group = new SimulatedGroup(seed, 3, 3, ReplicationSettings.ReadBarrierMode.LEADERLESS);
@@ -30,33 +28,11 @@ final class StaleRejectionTest {
     // No message overtakes another, as on a connection.
     group.network.setMinDelay(Duration.ofMillis(5));
     group.network.setMaxDelay(Duration.ofNanos(1));
-    group.network.addListener(message -> rejectionCount.addAndGet(isRejection(message) ? 1 : 0));
-  }
-
-  @Test
-  void followerRejectsOneOfTheAppendsInFlightAfterAGap() {
-    group.network.setMinDelay(Duration.ofMillis(40));
-
-    appendEntriesAfterAGap(Duration.ofMillis(1));
-
-    assertFollowerCatchesUp();
-    assertThat(rejectionCount).hasValue(1);
-  }
-
-  @Test
-  void followerRepeatsADelayedRejectionAtGrowingIntervals() {
-    SimulatedNetwork.Hold rejections = group.network.holdMessages(StaleRejectionTest::isRejection);
-
-    appendEntriesAfterAGap(Duration.ofMillis(10));
-
-    assertThat(rejections.getHeldCount()).isBetween(2, 5);
-    rejections.release();
-    assertFollowerCatchesUp();
   }
 
   @Test
   void followerCatchesUpAfterItsRejectionsWereLost() {
-    long term = leader.getGroup().getStatus().term();
+
     SimulatedNetwork.Hold rejections = group.network.holdMessages(StaleRejectionTest::isRejection);
     appendEntriesAfterAGap(Duration.ofMillis(1));
     group.nodes.stream()
@@ -67,8 +43,6 @@ final class StaleRejectionTest {
     rejections.stopHolding();
 
     assertFollowerCatchesUp();
-    assertThat(leader.getGroup().getStatus().isLeader()).isTrue();
-    assertThat(leader.getGroup().getStatus().term()).isEqualTo(term);
   }
 
   private void appendEntriesAfterAGap(Duration interval) {

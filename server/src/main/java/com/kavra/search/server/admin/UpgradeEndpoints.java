@@ -39,8 +39,8 @@ public record UpgradeEndpoints(ClusterAdmin admin) {
             .put("finalized", map.isUpgradeFinalized())
             .put("feature_version", map.getFeatureVersion().getNumber())
             .put("max_feature_version", FeatureVersion.LATEST.getNumber())
-            .put("rollback_possible", !status.hasFinalizationStarted())
-            .put("min_release", map.getRequiredFeatureVersion().getRelease())
+            .put("rollback_possible", status.getMinReleaseVersion() != FeatureVersion.LATEST)
+            .put("min_release", status.getMinReleaseVersion().getRelease())
             .put("next_step", describeNextStep(status));
     ArrayNode nodes = body.putArray("nodes");
     for (NodeInfo node : map.getMembers()) {

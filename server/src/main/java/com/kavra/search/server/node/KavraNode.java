@@ -56,6 +56,7 @@ public final class KavraNode implements AutoCloseable {
             || !DataDirectory.isEmpty(config.dataDirectory()),
         "data.directory [%s] is empty: set cluster.seeds to join a cluster, or pass --bootstrap to found one",
         config.dataDirectory());
+    OlderClusterCheck.checkPeers(config);
     KavraNode node = new KavraNode(config, lockDirectory(config.dataDirectory()));
     try {
       listener.accept(node);

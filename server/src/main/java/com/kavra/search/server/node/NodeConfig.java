@@ -151,7 +151,8 @@ public record NodeConfig(
         reader.getDuration("cluster.repair_delay", defaults.repairDelay()),
         reader.getDuration("cluster.rebalance_delay", defaults.rebalanceDelay()),
         reader.getPositiveInt("cluster.max_moves_per_node", defaults.maxMovesPerNode()),
-        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()));
+        reader.getPositiveInt("cluster.max_moves_per_host", defaults.maxMovesPerHost()),
+        defaults.minFeatureVersion());
   }
 
   private static ReplicationSettings readReplicationSettings(PropertyReader reader) {

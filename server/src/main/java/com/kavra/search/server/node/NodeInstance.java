@@ -10,6 +10,7 @@ import com.kavra.search.cluster.node.SerialExecutorFactory;
 import com.kavra.search.engine.search.LeafSearcher;
 import com.kavra.search.engine.search.cache.SearchCache;
 import com.kavra.search.engine.storage.LeafEngineFactory;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.log.LogFactory;
 import com.kavra.search.replication.raft.RaftLogFactory;
@@ -115,7 +116,9 @@ final class NodeInstance implements Closeable {
         map ->
             sockets.setCompatibility(
                 Compatibility.create(
-                    map.getRequiredFeatureVersion(),
+                    map.getVersion() == 0
+                        ? FeatureVersion.MIN_ROLLING
+                        : map.getRequiredFeatureVersion(),
                     config.allowsUnicodeChange() ? Compatibility.ANY_FINGERPRINT : fingerprint));
     updateCompatibility.accept(directory.getInitialMap());
     FencedTransport transport = new FencedTransport(sockets);

@@ -8,7 +8,6 @@ import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.node.WarmUpSource;
 import com.kavra.search.cluster.search.query.SearchSample;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.scheduler.Scheduler;
@@ -142,8 +141,7 @@ public final class NodeWarmUp implements Closeable {
 
   private void storeRecentSearches() {
     SearchSample sample = node.getSearchService().getReplay().createSample(Integer.MAX_VALUE);
-    if (sample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND
-        && node.getMapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+    if (sample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND) {
       storedSearches.writeSample(sample);
     } else {
       storedSearches.deleteIfExpired();

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.ClusterStatus;
 import com.kavra.search.cluster.Health;
 import com.kavra.search.cluster.node.NodeResources;
 import com.kavra.search.cluster.shard.ShardReplica;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -42,6 +43,7 @@ public final class SimulatedCluster {
   private final Simulator simulator;
   private final SimulatedNetwork network;
   private final SimulationSettings settings;
+  private FeatureVersion minFeatureVersion = FeatureVersion.IMPLICIT;
   private final UnaryOperator<NodeResources> resourceDecorator;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<ClusterObserver> observers = new ArrayList<>();
@@ -248,6 +250,15 @@ public final class SimulatedCluster {
 
   NodeResources decorateResources(NodeResources resources) {
     return resourceDecorator.apply(resources);
+  }
+
+  /** Makes the nodes that start from now on raise an older feature version, as real nodes do. */
+  public void enableAutomaticUpgrade() {
+    minFeatureVersion = FeatureVersion.MIN_ROLLING;
+  }
+
+  FeatureVersion getMinFeatureVersion() {
+    return minFeatureVersion;
   }
 
   SimulationSettings getSettings() {

@@ -215,7 +215,7 @@ public final class SimulatedNode {
                 seeds,
                 List.of(cluster.getSharedDirectory()),
                 Map.of(),
-                settings.controller(),
+                settings.controller().withMinFeatureVersion(cluster.getMinFeatureVersion()),
                 settings.replication(),
                 settings.shard(),
                 settings.write(),

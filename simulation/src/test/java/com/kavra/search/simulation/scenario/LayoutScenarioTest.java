@@ -3,7 +3,6 @@ package com.kavra.search.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.metadata.MetadataReplica;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.simulation.check.Checkers;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -89,21 +88,6 @@ final class LayoutScenarioTest {
 
     assertLayout(cluster, 2, 3);
     assertThat(getReason(cluster)).contains("few searches");
-  }
-
-  @Test
-  void addedNodesReceivePartitionsBeforeFinalization() {
-    SimulatedCluster cluster =
-        SimulatedCluster.start(
-            1, 3, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
-    cluster.createIndex(8, 1);
-    new Workload(cluster).start(Duration.ofMillis(100));
-    simulateSearchLoad(cluster);
-
-    addThreeNodes(cluster);
-
-    assertLayout(cluster, 2, 3);
-    assertThat(cluster.getNewestMap().getPlacement(cluster.getIndex().id()).choice()).isNull();
   }
 
   @ParameterizedTest(name = "{0} is drained, seed {1}")

@@ -2,12 +2,8 @@ package com.kavra.search.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.metadata.MetadataReplica;
-import com.kavra.search.cluster.shard.ShardService;
-import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.ShardId;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -26,7 +22,7 @@ final class LeadershipTransferScenarioTest {
 
   @Test
   void coldAndStoppingNodesRefuseALeadership() {
-    startCluster(FeatureVersion.V4);
+    startCluster();
     getHealth(followers.getFirst()).beginWarmUp();
     getHealth(followers.getLast()).beginStop();
     runSeconds(1);
@@ -40,7 +36,7 @@ final class LeadershipTransferScenarioTest {
   @ParameterizedTest(name = "follower {0} is cold")
   @ValueSource(ints = {0, 1})
   void stoppingLeaderPrefersAHealthyNode(int coldIndex) {
-    startCluster(FeatureVersion.V4);
+    startCluster();
     getHealth(followers.get(coldIndex)).beginWarmUp();
     runSeconds(1);
 
@@ -52,7 +48,7 @@ final class LeadershipTransferScenarioTest {
 
   @Test
   void stoppingLeaderHandsOverIfEveryNodeIsCold() {
-    startCluster(FeatureVersion.V4);
+    startCluster();
     followers.forEach(follower -> getHealth(follower).beginWarmUp());
     runSeconds(1);
 
@@ -60,54 +56,6 @@ final class LeadershipTransferScenarioTest {
     runSeconds(1);
 
     assertThat(cluster.findController().orElseThrow()).isIn(followers);
-  }
-
-  @Test
-  void newLeaderKeepsTheLeadershipDuringAnUpgrade() {
-    startCluster(FeatureVersion.V3);
-    runSeconds(31);
-    assertThat(tryTransferTo(followers.getFirst())).isTrue();
-
-    assertThat(tryTransferTo(leader)).isFalse();
-    runSeconds(31);
-    assertThat(tryTransferTo(leader)).isTrue();
-  }
-
-  @Test
-  void newLeaderKeepsItsOtherLeadershipsDuringAnUpgrade() {
-    startCluster(FeatureVersion.V3);
-    cluster.createIndex(1, 1);
-    runSeconds(40);
-    ShardId shardId = Iterables.getOnlyElement(cluster.getNewestMap().getShards()).id();
-    SimulatedNode shardLeader = cluster.findLeader(shardId).orElseThrow();
-    SimulatedNode target = Iterables.find(followers, node -> !node.equals(shardLeader));
-    assertThat(tryTransferTo(target)).isTrue();
-    runSeconds(31);
-    assertThat(tryTransferTo(shardLeader)).isTrue();
-
-    var transfer =
-        shardLeader
-            .getClusterNode()
-            .findGroup(ShardService.toGroupId(shardId))
-            .rebalanceLeadership(target.getId());
-    runSeconds(1);
-
-    assertThat(transfer.exceptionNow()).hasMessageContaining("may be stopping");
-  }
-
-  @Test
-  void restartedNodeGetsNoLeadershipDuringAnUpgrade() {
-    startCluster(FeatureVersion.V3);
-    runSeconds(31);
-    SimulatedNode follower = followers.getFirst();
-    follower.crash();
-    runSeconds(3);
-    follower.ensureRunning();
-    runSeconds(5);
-
-    assertThat(tryTransferTo(follower)).isFalse();
-    runSeconds(31);
-    assertThat(tryTransferTo(follower)).isTrue();
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -126,8 +74,8 @@ final class LeadershipTransferScenarioTest {
     assertThat(scenario.getLeader()).isNotEqualTo(oldLeader);
   }
 
-  private void startCluster(FeatureVersion version) {
-    cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT.withFeatureVersion(version));
+  private void startCluster() {
+    cluster = SimulatedCluster.start(1, 3, SimulationSettings.DEFAULT);
     runSeconds(2);
     leader = cluster.findController().orElseThrow();
     followers = cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
@@ -141,7 +89,7 @@ final class LeadershipTransferScenarioTest {
             .orElseThrow()
             .getClusterNode()
             .findGroup(MetadataReplica.GROUP_ID)
-            .rebalanceLeadership(target.getId());
+            .transferLeadership(target.getId());
     runSeconds(1);
     return cluster.findController().orElseThrow().equals(target);
   }

@@ -52,7 +52,6 @@ final class RecoveryFixture {
   private NodeClient client;
   private ShardId source;
   private ShardId target;
-  private boolean reportsRelease = true;
 
   RecoveryFixture(long seed) {
     this(seed, FeatureVersion.LATEST);
@@ -65,16 +64,6 @@ final class RecoveryFixture {
 
   NodeClient getClient() {
     return client;
-  }
-
-  /** Makes the nodes fail the request for their release, as 0.3.0 does. */
-  void simulateReleaseOfVersion3() {
-    reportsRelease = false;
-  }
-
-  /** Reverts {@link #simulateReleaseOfVersion3}. */
-  void upgradeNodes() {
-    reportsRelease = true;
   }
 
   void loseMajorityDuringMove() {
@@ -658,10 +647,7 @@ final class RecoveryFixture {
   private void useCluster(SimulatedCluster startedCluster) {
     cluster = startedCluster;
     simulator = cluster.getSimulator();
-    cluster
-        .getNetwork()
-        .refuseRequests(
-            message -> !reportsRelease && message.typeName().equals("upgrade.get_release"));
+
     client = NodeClient.connectToController(cluster);
   }
 

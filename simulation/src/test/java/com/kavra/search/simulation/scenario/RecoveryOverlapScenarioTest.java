@@ -191,22 +191,10 @@ final class RecoveryOverlapScenarioTest {
     assertThat(shop.readValues("source").values()).containsOnly(3L);
   }
 
-  /** An older controller would publish the swap, and delete the only complete index. */
   @ParameterizedTest
   @EnumSource(names = {"DELETE", "RETAIN"})
-  void recoveryDuringASwapWaitsForTheUpgradeOfTheRemainingNodes(SourceAction action) {
-    ShopFixture shop =
-        recoverDuringSwap(
-            FeatureVersion.V4,
-            action,
-            Loss.NODES,
-            fixture -> {
-              var network = fixture.cluster.getNetwork();
-              network.refuseRequests(message -> message.typeName().equals("upgrade.get_release"));
-              assertThat(fixture.client.awaitStatus(fixture.client.startRecovery())).isEqualTo(409);
-              assertThat(fixture.cluster.getNewestMap().getExpelledNodes()).isEmpty();
-              network.refuseRequests(_ -> false);
-            });
+  void recoveryDuringASwapAtFeatureVersion4KeepsTheWrites(SourceAction action) {
+    ShopFixture shop = recoverDuringSwap(FeatureVersion.V4, action, Loss.NODES, _ -> {});
 
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)

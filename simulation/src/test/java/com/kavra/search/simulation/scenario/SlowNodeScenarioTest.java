@@ -8,10 +8,7 @@ import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.health.SlowNodeDetector;
 import com.kavra.search.cluster.node.ClusterNode;
-import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
-import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,19 +68,6 @@ final class SlowNodeScenarioTest {
     runSeconds(30);
 
     assertThat(listSlowNodes()).isEmpty();
-  }
-
-  @Test
-  void excludesNoNodeBeforeFinalization() {
-    SimulatedCluster cluster =
-        SimulatedCluster.start(
-            1, 3, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
-    SimulatedNode node = cluster.getNodes().getFirst();
-
-    node.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
-    cluster.getSimulator().runFor(Duration.ofSeconds(2 * DETECTION_SECONDS));
-
-    assertThat(node.getClusterNode().getHealth().getCondition()).isEqualTo(NodeCondition.HEALTHY);
   }
 
   @Test

@@ -95,22 +95,12 @@ final class TargetWithoutFilesRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void unfinalizedClusterMergesTheCopiesOnceNoNodeOfVersion3Remains(boolean isMoveListed) {
+  void clusterOfFeatureVersion3MergesTheCopies(boolean isMoveListed) {
     RecoveryFixture unfinalized = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
     unfinalized.abandonFencedSourceAfterWrites(isMoveListed);
-    unfinalized.simulateReleaseOfVersion3();
-    NodeClient client = unfinalized.getClient();
-    Set<String> typeNames = new HashSet<>();
-    client.cluster().getNetwork().addListener(message -> typeNames.add(message.typeName()));
 
-    assertThat(client.awaitStatus(client.startRecovery())).isEqualTo(409);
-    assertThat(typeNames)
-        .doesNotContain(
-            "raft.positions",
-            "group.applied_position",
-            "recovery.list_missing_imports",
-            "move.repeat_export");
-    unfinalized.upgradeNodes();
+    NodeClient client = unfinalized.getClient();
+
     client.runRecovery();
 
     assertThat(client.countDocuments(INDEX)).isEqualTo(30);
@@ -124,15 +114,13 @@ final class TargetWithoutFilesRecoveryTest {
   }
 
   @Test
-  void recoveryBesideANodeOfVersion3KeepsTheUpdates() {
+  void recoveryAtFeatureVersion3KeepsTheUpdates() {
     fixture = new RecoveryFixture(/* seed= */ 1, FeatureVersion.V3);
-    fixture.simulateReleaseOfVersion3();
+
     fixture.loseTargetAfter(
         /* sourceHostCount= */ 3, TargetWithoutFilesRecoveryTest::createAndUpdateDocuments);
     NodeClient client = fixture.getClient();
 
-    assertThat(client.awaitStatus(client.startRecovery())).isEqualTo(409);
-    fixture.upgradeNodes();
     client.runRecovery();
 
     assertOnlyUpdatesWereApplied();

@@ -25,15 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that a cluster must handle without the formats of feature version 5. */
 final class UnfinalizedScenarioTest {
@@ -50,8 +47,7 @@ final class UnfinalizedScenarioTest {
   @CsvSource({"V3, false", "V3, true", "V4, false", "V4, true"})
   void rolledBackDiskWaitsForTheIntactVoter(FeatureVersion version, boolean isRebooted) {
     ShopFixture shop = startCluster(version, /* nodeCount= */ 3);
-    Set<String> typeNames = new HashSet<>();
-    shop.cluster.getNetwork().addListener(message -> typeNames.add(message.typeName()));
+
     assertRolledBackDiskDoesNotVote(shop, isRebooted);
 
     shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
@@ -61,7 +57,6 @@ final class UnfinalizedScenarioTest {
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
         .containsOnly(2L);
-    assertThat(typeNames).doesNotContain("membership.get_last_position", "membership.get_node_id");
   }
 
   @ParameterizedTest
@@ -122,44 +117,26 @@ final class UnfinalizedScenarioTest {
         .containsOnly(2L);
   }
 
-  /** A controller of release 0.4.0 removes a shard that is empty only in a recovered map. */
   @Test
-  void recoveryOfTheMetadataGroupWaitsForTheUpgradeOfTheRemainingNodes() {
+  void recoveryOfTheMetadataGroupKeepsTheDocuments() {
     ShopFixture shop = startCluster(FeatureVersion.V4, /* nodeCount= */ 3);
     shop.cluster.getNodes().forEach(SimulatedNode::crash);
     RecoveryFixture.damageLogs(shop.cluster.getNodes(), MetadataReplica.GROUP_ID);
     shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
     shop.simulator.runFor(Duration.ofSeconds(15));
-    SimulatedNode olderNode = shop.cluster.getNodes().getLast();
+
     shop.client = new NodeClient(shop.cluster, shop.cluster.getNodes().getFirst());
-    shop.cluster
-        .getNetwork()
-        .refuseRequests(
-            message ->
-                message.typeName().equals("upgrade.get_release")
-                    && message.toHost().equals(olderNode.getName()));
 
-    assertThat(shop.client.awaitStatus(shop.client.startRecovery())).isEqualTo(409);
-    assertThat(shop.cluster.getNewestMap().hasUnfinishedRecovery()).isFalse();
-
-    shop.cluster.getNetwork().refuseRequests(_ -> false);
     shop.client.runRecovery();
     assertThat(shop.readValues(ALIAS).values())
         .hasSize(ShopFixture.DOCUMENT_COUNT)
         .containsOnly(1L);
   }
 
-  @Test
-  void swapInTwoRequestsChangesTheTerm() {
-    assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V4);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "release 0.3.0 accepts only primary term 1",
-      withExceptions = AssertionError.class)
-  void swapAtFeatureVersion3ChangesTheTerm() {
-    assertSwapInTwoRequestsChangesTheTerm(FeatureVersion.V3);
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void swapInTwoRequestsChangesTheTerm(FeatureVersion version) {
+    assertSwapInTwoRequestsChangesTheTerm(version);
   }
 
   @ParameterizedTest
@@ -169,9 +146,6 @@ final class UnfinalizedScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a snapshot job of feature version 4 does not store the aliases",
-      withExceptions = AssertionError.class)
   void snapshotOfAnotherControllerHasItsAlias() {
     assertQueuedSnapshotHasItsAlias(FeatureVersion.V4, /* restartsController= */ true);
   }

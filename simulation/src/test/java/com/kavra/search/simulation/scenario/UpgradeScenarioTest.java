@@ -2,7 +2,7 @@ package com.kavra.search.simulation.scenario;
 
 import static com.kavra.search.model.FeatureVersion.LATEST;
 import static com.kavra.search.model.FeatureVersion.V3;
-import static com.kavra.search.model.FeatureVersion.V4;
+import static com.kavra.search.model.FeatureVersion.V5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -16,6 +16,7 @@ import com.kavra.search.model.KavraException;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -36,9 +37,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Finalizes an upgrade from feature version 3 or 4, with a crash or a cut at each of its steps. */
+/** Finalizes an upgrade from feature version 3 or 5, with a crash or a cut at each of its steps. */
 final class UpgradeScenarioTest {
   private static final int SEED_COUNT = Integer.getInteger("kavra.scenario.seeds", 1);
 
@@ -133,7 +135,7 @@ final class UpgradeScenarioTest {
   }
 
   @Test
-  void refusalNamesTheOldAndTheStoppedMemberAndChangesNothing() {
+  void refusalNamesTheSilentMembersAndChangesNothing() {
     Scenario scenario = createScenario(1);
     List<SimulatedNode> others = listOtherNodes(scenario);
     others.get(0).crash();
@@ -146,9 +148,37 @@ final class UpgradeScenarioTest {
     assertThat(KavraException.from(failure).getType().getHttpStatus()).isEqualTo(409);
     assertThat(failure)
         .hasMessageContaining("[%s] does not answer", others.get(0))
-        .hasMessageContaining("[%s] runs release 0.3.0", others.get(1));
+        .hasMessageContaining("[%s] does not answer", others.get(1));
     assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V3);
     assertThat(scenario.cluster.getNodes()).allMatch(node -> readMembershipFormat(node) == 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V3", "V4"})
+  void olderClusterServesWithoutAMemberAndMovesToVersion5WhenItReturns(FeatureVersion version) {
+    Scenario scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(version));
+    SimulatedNode stoppedNode = listOtherNodes(scenario).getLast();
+    scenario.cluster.getNodes().forEach(SimulatedNode::crash);
+    scenario.cluster.enableAutomaticUpgrade();
+    scenario.cluster.getNodes().stream()
+        .filter(node -> !node.equals(stoppedNode))
+        .forEach(SimulatedNode::ensureRunning);
+    scenario.simulator.runFor(Duration.ofSeconds(20));
+
+    NodeClient client = NodeClient.connectToController(scenario.cluster);
+    assertThat(client.awaitStatus(client.startSearch(SimulatedCluster.INDEX_NAME))).isEqualTo(200);
+    assertThat(scenario.simulator.waitFor(scenario.workload.indexDocument(client.node(), "id-0")))
+        .isInstanceOf(WriteOutcome.Success.class);
+    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(version);
+
+    scenario.startClients();
+    stoppedNode.ensureRunning();
+    scenario.simulator.waitUntil(() -> scenario.cluster.getNewestMap().isFinalizedAt(V5));
+    scenario.cluster.waitUntilSettled();
+
+    assertThat(scenario.cluster.getNewestMap().getRequiredFeatureVersion()).isEqualTo(V5);
+    assertThat(scenario.cluster.getNodes()).allMatch(node -> readMembershipFormat(node) == 5);
+    scenario.checkers.checkSettledState();
   }
 
   @Test
@@ -167,9 +197,10 @@ final class UpgradeScenarioTest {
     assertFinalizes(scenario);
   }
 
-  @Test
-  void searchSucceedsWhileAShardLacksTheNewFeatureVersion() {
-    Scenario scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(V4));
+  @ParameterizedTest
+  @EnumSource(names = {"V4", "V5"})
+  void searchSucceedsWhileAShardLacksTheNewFeatureVersion(FeatureVersion version) {
+    Scenario scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(version));
     NodeClient client = NodeClient.connectToController(scenario.cluster);
     Hold stall =
         scenario
@@ -291,7 +322,7 @@ final class UpgradeScenarioTest {
   private static List<Arguments> listCases() {
     List<Arguments> cases = new ArrayList<>();
     for (int round = 0; round < SEED_COUNT; round++) {
-      for (FeatureVersion initialVersion : List.of(V3, V4)) {
+      for (FeatureVersion initialVersion : List.of(V3, V5)) {
         for (Step step : Step.values()) {
           for (Fault fault : Fault.values()) {
             cases.add(Arguments.of(step, fault, (long) cases.size(), initialVersion));

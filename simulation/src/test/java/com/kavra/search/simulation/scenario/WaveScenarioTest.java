@@ -35,8 +35,8 @@ final class WaveScenarioTest {
   private SimulatedNode coordinator;
 
   @ParameterizedTest
-  @CsvSource({"V3, 3", "V4, 2"})
-  void takesTwoRoundTripsOnceFinalized(FeatureVersion version, long expectedCount) {
+  @CsvSource({"V3, 2", "V4, 2"})
+  void takesTwoRoundTrips(FeatureVersion version, long expectedCount) {
     startCluster(version);
 
     long[] counts = LongStream.generate(this::countRoundTrips).limit(40).sorted().toArray();

@@ -10,7 +10,6 @@ import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -282,8 +281,7 @@ final class FanOut<Q, R> {
             Math.max(
                 0, TimeUnit.NANOSECONDS.toMillis(scope.getRemainingNanos(request.getStartNanos()))),
             outgoing.toleratesQueueing(),
-            /* isLaterRound= */ scope.hasCompletedRound()
-                && dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5),
+            /* isLaterRound= */ scope.hasCompletedRound(),
             outgoing.targets(),
             request.getPeer().takePendingReleases(),
             operation.bodyFactory().createBody(outgoing.coversPlan()));

@@ -1,6 +1,5 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -37,9 +36,7 @@ final class PendingEpochReads {
     next = map.getNewestDefinition(index.id()).schema();
     keepsPublishedEpoch = dependsOnSchema && !next.isEquivalentSuccessorOf(index.schema());
     if (next.epoch() != index.schema().epoch() + 1
-        || (keepsPublishedEpoch
-            && !(map.getFeatureVersion().isAtLeast(FeatureVersion.V5)
-                && next.isReadableSuccessorOf(index.schema())))) {
+        || (keepsPublishedEpoch && !next.isReadableSuccessorOf(index.schema()))) {
       throw new StaleSchemaException(index);
     }
     SearchRequest search = scope.findSingleIndexSearch();

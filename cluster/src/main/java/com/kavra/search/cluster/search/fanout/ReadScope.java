@@ -9,7 +9,6 @@ import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -244,8 +243,7 @@ public final class ReadScope implements Executor {
       ReadOperation<Q, R> operation,
       MessageType<PreparedRequest<Q>, ReadResponse<R>> preparedType) {
     FanOut<Q, R> fanOut = new FanOut<>(dispatcher, this, plan, operation);
-    if (plan.pointInTime() == null
-        && dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V4)) {
+    if (plan.pointInTime() == null) {
       fanOut.prepare(preparedType);
       long nowNanos = dispatcher.getNowNanos();
       if (dispatcher.recordPreparation(nowNanos) > 2 * BARRIER_START_DELAY_NANOS) {

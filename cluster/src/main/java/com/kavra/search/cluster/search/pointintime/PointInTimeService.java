@@ -202,12 +202,11 @@ public final class PointInTimeService {
    * because its share of a search may end long before the others.
    */
   public void renewDuringSearch(PointInTimeReference reference, CompletableFuture<?> search) {
-    if (dispatcher.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5)) {
-      environment.executor().execute(() -> renewUntilDone(reference, search));
-      var _ =
-          search.whenCompleteAsync(
-              (_, _) -> sendRenewals(reference, /* delayMillis= */ 0), environment.executor());
-    }
+
+    environment.executor().execute(() -> renewUntilDone(reference, search));
+    var _ =
+        search.whenCompleteAsync(
+            (_, _) -> sendRenewals(reference, /* delayMillis= */ 0), environment.executor());
   }
 
   private void renewUntilDone(PointInTimeReference reference, CompletableFuture<?> search) {

@@ -2,7 +2,6 @@ package com.kavra.search.replication.group.leader;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
-import com.kavra.search.replication.group.state.GroupContext;
 import com.kavra.search.replication.group.state.PublishedState;
 import com.kavra.search.replication.group.state.VoterState;
 import java.time.Duration;
@@ -24,11 +23,7 @@ import java.util.stream.Stream;
 final class AcknowledgementTracker {
   private static final long LIVENESS_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** Followers report every tick, and no restart is as short as two. */
-  private static final long MAX_REPORT_GAP_NANOS = 2 * GroupContext.TICK_INTERVAL.toNanos();
-
-  /** {@code firstReceivedNanos} is the time of the first report after the last gap. */
-  private record Report(FollowerProgress progress, long firstReceivedNanos, long receivedNanos) {}
+  private record Report(FollowerProgress progress, long receivedNanos) {}
 
   private final NodeId localNode;
   private final Map<NodeId, Report> reports = new TreeMap<>();
@@ -39,16 +34,8 @@ final class AcknowledgementTracker {
   }
 
   void recordProgress(FollowerProgress progress, long nowNanos) {
-    long firstReceivedNanos = nowNanos - getReportingNanos(progress.node(), nowNanos);
-    reports.put(progress.node(), new Report(progress, firstReceivedNanos, nowNanos));
-  }
 
-  /** Returns for how long {@code follower} has reported without a gap. */
-  long getReportingNanos(NodeId follower, long nowNanos) {
-    Report report = reports.get(follower);
-    return report == null || nowNanos - report.receivedNanos > MAX_REPORT_GAP_NANOS
-        ? 0
-        : nowNanos - report.firstReceivedNanos;
+    reports.put(progress.node(), new Report(progress, nowNanos));
   }
 
   /** Returns {@code followers}, starting with the one that has applied most. */

@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group.leader;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -13,7 +12,6 @@ import com.kavra.search.replication.group.state.GroupContext;
 import com.kavra.search.replication.group.state.GroupRecord;
 import com.kavra.search.replication.group.state.VoterState;
 import com.kavra.search.replication.log.ReplicatedLog;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -28,9 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupLeader<R> {
   /** Covers the stop of a node of feature version 3, and its warm-up. */
-  private static final long LEGACY_TRANSFER_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
-
   private final GroupContext context;
+
   private final ReplicatedLog log;
   private final long term;
 
@@ -52,7 +49,7 @@ public final class GroupLeader<R> {
     this.context = context;
     this.log = log;
     this.term = term;
-    context.lastLeadershipStartNanos().set(context.getMonotonicNanos());
+
     this.appliedLog = appliedLog;
     this.tracker = tracker;
     this.voterChanger = new VoterChanger(context, log, term, tracker, this::advance);
@@ -97,28 +94,6 @@ public final class GroupLeader<R> {
         voterChanger.requestVoters(changeNumber, target, appliedLog);
     advance();
     return future;
-  }
-
-  /**
-   * A node of feature version 3 reports itself fit to lead while it stops or warms up. So until the
-   * upgrade is finalized, {@code target} must have followed this leader for a while. And this node
-   * must not have just received a leadership, for which the controller may send another back.
-   */
-  public CompletableFuture<Void> rebalanceLeadership(NodeId target) {
-    long nowNanos = context.getMonotonicNanos();
-    if (!context.featureVersion().get().isAtLeast(FeatureVersion.V4)
-        && !target.equals(context.getLocalNode())
-        && Math.min(
-                nowNanos - context.lastLeadershipStartNanos().get(),
-                tracker.getReportingNanos(target, nowNanos))
-            < LEGACY_TRANSFER_DELAY_NANOS) {
-      throw new RefusedException(
-          Reason.BUSY,
-          null,
-          "node %s may be stopping or warming up, and cannot lead %s yet"
-              .formatted(target, context.groupId()));
-    }
-    return log.transferLeadership(target);
   }
 
   public CompletableFuture<Void> resignLeadership() {

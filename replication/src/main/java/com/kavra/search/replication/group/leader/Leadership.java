@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group.leader;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
@@ -169,9 +168,7 @@ public final class Leadership<R> {
   }
 
   private void reportAppliedPosition() {
-    if (!context.featureVersion().get().isAtLeast(FeatureVersion.V4)) {
-      return;
-    }
+
     var report =
         new GroupMessages.AppliedPosition(
             context.groupId(), new LogPosition(appliedLog.getTerm(), appliedLog.getIndex()));

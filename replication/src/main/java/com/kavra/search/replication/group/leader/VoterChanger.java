@@ -1,6 +1,5 @@
 package com.kavra.search.replication.group.leader;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -182,11 +181,8 @@ final class VoterChanger {
         .findFirst();
   }
 
-  /** A leader of feature version 3 would try forever to add a superseded voter back to the log. */
   private boolean isSuperseded(NodeId node) {
-    return context.isSuperseded().test(node)
-        && !node.equals(context.getLocalNode())
-        && context.featureVersion().get().isAtLeast(FeatureVersion.V4);
+    return context.isSuperseded().test(node) && !node.equals(context.getLocalNode());
   }
 
   private boolean isRemovalDue(NodeId node, VoterState voters) {

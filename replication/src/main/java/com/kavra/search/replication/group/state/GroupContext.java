@@ -10,15 +10,10 @@ import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/**
- * What every part of one replica needs from its node.
- *
- * @param lastLeadershipStartNanos when the node last became the leader of any group
- */
+/** What every part of one replica needs from its node. */
 public record GroupContext(
     GroupId groupId,
     Path directory,
@@ -29,8 +24,7 @@ public record GroupContext(
     ApplyBudget applyBudget,
     ReplicationSettings settings,
     Supplier<FeatureVersion> featureVersion,
-    Predicate<NodeId> isSuperseded,
-    AtomicLong lastLeadershipStartNanos) {
+    Predicate<NodeId> isSuperseded) {
 
   public static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 

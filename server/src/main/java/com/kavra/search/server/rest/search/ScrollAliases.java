@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -26,7 +25,7 @@ record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
   private static final char SEPARATOR = '.';
 
   /** Returns the aliases of {@code indices}, to which {@code expression} has resolved. */
-  static ScrollAliases select(String expression, List<IndexMetadata> indices, ClusterMap map) {
+  static ScrollAliases select(String expression, List<IndexMetadata> indices) {
     List<String> terms = Splitter.on(',').splitToList(expression);
     Predicate<String> isRequested =
         name ->
@@ -34,7 +33,7 @@ record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
                 .anyMatch(term -> term.equals("_all") || NamePatterns.matches(term, name));
     Map<IndexId, String> aliases = new LinkedHashMap<>();
     for (IndexMetadata index : indices) {
-      if (map.getFeatureVersion().isAtLeast(FeatureVersion.V5) && !terms.contains(index.name())) {
+      if (!terms.contains(index.name())) {
         index.aliases().stream()
             .filter(isRequested)
             .findFirst()

@@ -69,9 +69,7 @@ final class ScrollEndpoints {
             page -> {
               ScrollAliases aliases =
                   ScrollAliases.select(
-                      IndexSelector.of(request).expression(),
-                      page.response().indices(),
-                      mapSource.getMap());
+                      IndexSelector.of(request).expression(), page.response().indices());
               return renderPage(request, page, aliases, /* isFirstPage= */ true, startNanos);
             });
   }
