@@ -556,6 +556,25 @@ final class JobsIT {
   }
 
   @Test
+  void remoteReindexIsRefusedUnlessItOmitsTheFieldsThatTheRemoteHides() {
+    createIndex("hiding", "{'mappings': {'_source': {'excludes': ['cost']}}}");
+    fillIndex("hiding", 2);
+    String body =
+        """
+        {'source': {'index': 'hiding', %s 'remote': {'host': 'http://127.0.0.1:%d', 'username': 'migrator', 'password': '%s'}},
+         'dest': {'index': 'without-cost'}}""";
+    int port = remote.getAddress().getPort();
+
+    RestResponse refusal = post("/_reindex", body.formatted("", port, PASSWORD));
+    post("/_reindex", body.formatted("'_source': {'excludes': 'cost'},", port, PASSWORD))
+        .requireSuccess();
+
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.body()).contains("cost", "[source._source]");
+    assertThat(countMatches("without-cost", "*")).isEqualTo(2);
+  }
+
+  @Test
   void remoteReindexCopiesEveryPage() {
     fillIndex("foreign", 7);
     JsonNode response =

@@ -76,7 +76,8 @@ record JobResolver(JobContext context, JobRequest request, long startEpochMillis
   private CompletableFuture<Long> startRemoteSearch(
       RemoteSource source, double requestsPerSecond, int retryCount) {
     return source
-        .startSearch(requestsPerSecond)
+        .checkSourceFilters()
+        .thenCompose(_ -> source.startSearch(requestsPerSecond))
         .exceptionallyComposeAsync(
             failure ->
                 KavraException.unwrap(failure) instanceof TransientRemoteException

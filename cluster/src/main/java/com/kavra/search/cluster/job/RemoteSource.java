@@ -11,6 +11,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface RemoteSource {
   /**
+   * Fails with a 400 if a remote mapping omits fields from {@code _source} that the job selects.
+   */
+  CompletableFuture<Void> checkSourceFilters();
+
+  /**
    * Starts the search, and returns the number of matches.
    *
    * @param requestsPerSecond the job's throttle, whose pause the search must outlast

@@ -80,6 +80,24 @@ final class RemoteScroll implements RemoteSource {
   }
 
   @Override
+  public CompletableFuture<Void> checkSourceFilters() {
+    String path =
+        "/%s/_mapping?filter_path=*.mappings._source"
+            .formatted(UrlEscapers.urlPathSegmentEscaper().escape(indexExpression));
+    return fetchResponse(connection.createRequest("GET", path, null), /* isRepeatable= */ true)
+        .thenAccept(
+            response -> {
+              if (TRANSIENT_STATUSES.contains(response.status())) {
+                throw createStatusError(response.status(), response.body());
+              }
+              // A user who may only search cannot read the mapping.
+              if (response.status() == 200) {
+                RemoteMappings.checkSourceFilters(response.body(), request, connection);
+              }
+            });
+  }
+
+  @Override
   public CompletableFuture<Long> startSearch(double requestsPerSecond) {
     ObjectNode body =
         RequestTrees.parseObject(request.search().getBytes(UTF_8))

@@ -105,6 +105,11 @@ final class ReindexScriptTest {
     private final AtomicBoolean isRead = new AtomicBoolean();
 
     @Override
+    public CompletableFuture<Void> checkSourceFilters() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
     public CompletableFuture<Long> startSearch(double requestsPerSecond) {
       return completedFuture((long) DOCUMENT_COUNT);
     }

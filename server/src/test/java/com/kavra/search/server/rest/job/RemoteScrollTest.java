@@ -357,6 +357,11 @@ final class RemoteScrollTest {
 
   private void answerRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      // The user may not read the mapping, which must not prevent the job.
+      if (exchange.getRequestURI().getPath().endsWith("/_mapping")) {
+        exchange.sendResponseHeaders(403, -1);
+        return;
+      }
       requests.add(
           exchange.getRequestURI() + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
       Response response = responses.isEmpty() ? new Response(404, "{}") : responses.remove();
