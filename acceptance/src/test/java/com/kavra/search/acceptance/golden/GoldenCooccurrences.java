@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
+import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.postings.SegmentPostings;
-import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceBudget;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
+import com.kavra.search.engine.postings.cooccurrence.SegmentCooccurrences;
 import com.kavra.search.engine.postings.cooccurrence.TermIntersection;
 import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
@@ -31,7 +34,7 @@ import org.apache.lucene.store.NIOFSDirectory;
  */
 final class GoldenCooccurrences {
   private static final int DOCUMENT_COUNT = 16_384;
-  private static final String FILE_NAME = "0." + CooccurrenceFile.EXTENSION;
+  private static final String FILE_NAME = "0.cooccurrences";
 
   /** Each is a word in the titles of the documents whose number it divides. */
   private static final List<Integer> DIVISORS =
@@ -52,7 +55,14 @@ final class GoldenCooccurrences {
       Path checkpoint = engine.writeCheckpoint("checkpoint");
       try (FSDirectory files = new NIOFSDirectory(checkpoint);
           SegmentPostings postings = SegmentPostings.open(files, "0", new DamageRecorder())) {
-        CooccurrenceWriter.writeFile(files, FILE_NAME, postings, StepRunner.createSerial(() -> {}));
+        CooccurrenceWriter.writeFiles(
+            files,
+            "0",
+            postings,
+            SegmentCooccurrences.createEmpty(),
+            new CooccurrenceBudget(
+                CooccurrenceFormat.SINGLE_FILE, 1 << 30, 1 << 30, /* mainFieldOrdinal= */ 0),
+            StepRunner.createSerial(() -> {}));
       }
       return Files.readAllBytes(checkpoint.resolve(FILE_NAME));
     }
@@ -63,13 +73,17 @@ final class GoldenCooccurrences {
    * pair's documents.
    */
   static Map<String, String> decodeFile(byte[] content, Path directory) throws IOException {
-    Path file = Files.write(Files.createTempFile(directory, "", FILE_NAME), content);
+    Path file = Files.write(Files.createTempDirectory(directory, "").resolve(FILE_NAME), content);
     Map<String, String> values = new TreeMap<>(Map.of("length", Integer.toString(content.length)));
-    try (FSDirectory files = new NIOFSDirectory(directory);
+    try (FSDirectory files = new NIOFSDirectory(file.getParent());
         Arena arena = Arena.ofConfined()) {
       FieldCooccurrences field =
-          CooccurrenceFile.open(
-                  files, file.getFileName().toString(), DOCUMENT_COUNT, arena, new DamageRecorder())
+          SegmentCooccurrences.open(
+                  files,
+                  new LeafFiles("0", List.of("cooccurrences")),
+                  DOCUMENT_COUNT,
+                  arena,
+                  new DamageRecorder())
               .findField(/* fieldOrdinal= */ 0);
       for (int lead : DIVISORS) {
         values.put(

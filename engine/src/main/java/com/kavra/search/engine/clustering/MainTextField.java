@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses the text field that is most like a title: by its name, and because most documents have
  * it, with a few words.
  */
-final class MainTextField {
+public final class MainTextField {
   /** The ordinal if no document has text. */
   static final int NONE = -1;
 
@@ -25,8 +25,8 @@ final class MainTextField {
 
   private MainTextField() {}
 
-  /** Returns the ordinal of the field, or {@link #NONE}. */
-  static int chooseOrdinal(List<LeafContent> leaves, Mapping mapping) {
+  /** Returns the ordinal of the field, or -1. */
+  public static int chooseOrdinal(List<LeafContent> leaves, Mapping mapping) {
     int[] ordinals =
         leaves.stream()
             .flatMapToInt(leaf -> Arrays.stream(leaf.getInvertedFields()))

@@ -40,7 +40,9 @@ public final class SegmentPostings implements Closeable {
     this.arena = arena;
     this.files = List.of(termsFile, postingsFile);
     List<StoredField.Description> descriptions = new ArrayList<>();
-    termsFile.visitTrailer(record -> descriptions.add(StoredField.Description.readFrom(record)));
+    termsFile
+        .openTrailer()
+        .forEachRemaining(record -> descriptions.add(StoredField.Description.readFrom(record)));
     fieldOrdinals = descriptions.stream().mapToInt(StoredField.Description::ordinal).toArray();
     maxLaterPositionCount =
         descriptions.stream()

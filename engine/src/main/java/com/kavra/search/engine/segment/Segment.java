@@ -1,5 +1,8 @@
 package com.kavra.search.engine.segment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.DocumentKey;
@@ -11,9 +14,11 @@ import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.SegmentPostings;
-import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter.DocumentCost;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
+import com.kavra.search.engine.postings.cooccurrence.SegmentCooccurrences;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.scheduler.PageCache;
 import java.io.Closeable;
@@ -22,6 +27,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +58,9 @@ public final class Segment implements LeafContent, IdHashIndex {
   private final long diskBytes;
   private final long searchedFileBytes;
   private final SegmentPostings postings;
-  private final @Nullable CooccurrenceFile cooccurrences;
+  private final SegmentCooccurrences cooccurrences;
+  private final Map<CooccurrenceFormat, DocumentCost> cooccurrenceCosts;
+  private final boolean areCooccurrencesComplete;
 
   /** The size of the files that every merge writes or links. */
   private final long requiredDiskBytes;
@@ -97,17 +105,20 @@ public final class Segment implements LeafContent, IdHashIndex {
             workingDirectory.getDamageRecorder());
     resources.add(postings);
     cooccurrences =
-        files.extensions().contains(CooccurrenceFile.EXTENSION)
-            ? CooccurrenceFile.open(
-                workingDirectory.getDirectory(),
-                files.getFileName(CooccurrenceFile.EXTENSION),
-                documentCount,
-                arena,
-                workingDirectory.getDamageRecorder())
-            : null;
+        SegmentCooccurrences.open(
+            workingDirectory.getDirectory(),
+            files,
+            documentCount,
+            arena,
+            workingDirectory.getDamageRecorder());
+    cooccurrenceCosts =
+        Maps.toMap(
+            EnumSet.allOf(CooccurrenceFormat.class),
+            format -> CooccurrenceWriter.estimateCost(postings, format));
+    areCooccurrencesComplete = CooccurrenceWriter.isComplete(postings, cooccurrences);
     fileSizes = workingDirectory.readFileSizes(files);
     diskBytes = fileSizes.values().stream().mapToLong(Long::longValue).sum();
-    requiredDiskBytes = diskBytes - (cooccurrences == null ? 0 : cooccurrences.getDiskBytes());
+    requiredDiskBytes = diskBytes - cooccurrences.getDiskBytes();
     searchedFileBytes = diskBytes - streamSourceFileBytes().sum();
   }
 
@@ -138,10 +149,13 @@ public final class Segment implements LeafContent, IdHashIndex {
                 version == SegmentUpgrader.OLD_VERSION
                     ? new HashMap<>()
                     : SegmentMetadata.readFrom(input).getFileIds(files));
-    // Each copy of a segment may write its own co-occurrence file.
-    String fileName = files.getFileName(CooccurrenceFile.EXTENSION);
-    if (ids.containsKey(fileName)) {
-      ids.put(fileName, ids.get(fileName) + "." + CooccurrenceFile.readSeed(directory, fileName));
+    // Each copy of a segment may write its own co-occurrence files.
+    for (String extension : files.extensions()) {
+      String fileName = files.getFileName(extension);
+      if (CooccurrenceFormat.isIndexExtension(extension) && ids.containsKey(fileName)) {
+        long seed = SegmentCooccurrences.readSeed(directory, fileName);
+        ids.put(fileName, ids.get(fileName) + "." + seed);
+      }
     }
     return ids;
   }
@@ -156,11 +170,16 @@ public final class Segment implements LeafContent, IdHashIndex {
     return metadata.isClustered();
   }
 
-  public boolean hasCooccurrences() {
-    return cooccurrences != null;
+  public SegmentCooccurrences getCooccurrences() {
+    return cooccurrences;
   }
 
-  /** Returns the size of the co-occurrence file, or 0. */
+  /** Returns whether further co-occurrence files would add no index. */
+  public boolean areCooccurrencesComplete() {
+    return areCooccurrencesComplete;
+  }
+
+  /** Returns the size of the co-occurrence files. */
   public long getCooccurrenceBytes() {
     return diskBytes - requiredDiskBytes;
   }
@@ -173,9 +192,7 @@ public final class Segment implements LeafContent, IdHashIndex {
   public void prefaultPages() {
     rows.prefaultPages();
     postings.prefaultPages();
-    if (cooccurrences != null) {
-      cooccurrences.prefaultPages();
-    }
+    cooccurrences.prefaultPages();
   }
 
   /**
@@ -231,18 +248,9 @@ public final class Segment implements LeafContent, IdHashIndex {
     return (long) (usedShare * (requiredDiskBytes - linkedBytes));
   }
 
-  /**
-   * Returns what {@code currentCount} of the documents add to the co-occurrence file of a merge.
-   */
-  public long estimateCooccurrenceBytes(int currentCount) {
-    return CooccurrenceWriter.estimateDiskBytes(postings) / documentCount * currentCount;
-  }
-
-  /**
-   * Returns the heap for each document that writing a co-occurrence file takes beside its steps.
-   */
-  public int estimateCooccurrenceHeapBytesPerDocument() {
-    return CooccurrenceWriter.estimateHeapBytesPerDocument(postings);
+  /** Returns the most that each document adds to co-occurrence files of {@code format}. */
+  public DocumentCost getCooccurrenceCost(CooccurrenceFormat format) {
+    return requireNonNull(cooccurrenceCosts.get(format));
   }
 
   /** Like {@link #estimateMergeBytes}, for a merge that links every source file. */
@@ -391,7 +399,7 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   @Override
   public @Nullable FieldCooccurrences findCooccurrences(int fieldOrdinal) {
-    return cooccurrences == null ? null : cooccurrences.findField(fieldOrdinal);
+    return cooccurrences.findField(fieldOrdinal);
   }
 
   @Override
@@ -415,7 +423,7 @@ public final class Segment implements LeafContent, IdHashIndex {
     return metadata.partitions().getMemoryBytes()
         + idFilter.getMemoryBytes()
         + postings.getMemoryBytes()
-        + (cooccurrences == null ? 0 : cooccurrences.getMemoryBytes());
+        + cooccurrences.getMemoryBytes();
   }
 
   @Override
@@ -435,6 +443,10 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   SegmentMetadata getMetadata() {
     return metadata;
+  }
+
+  SegmentPostings getPostings() {
+    return postings;
   }
 
   DocumentRows getRows() {

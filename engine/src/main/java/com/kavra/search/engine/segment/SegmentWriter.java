@@ -12,8 +12,9 @@ import com.kavra.search.engine.postings.PostingsMerger;
 import com.kavra.search.engine.postings.PostingsMerger.FieldInput;
 import com.kavra.search.engine.postings.PostingsWriter;
 import com.kavra.search.engine.postings.SegmentPostings;
-import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceBudget;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
+import com.kavra.search.engine.postings.cooccurrence.SegmentCooccurrences;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
 import com.kavra.search.engine.source.SourceDictionary;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class SegmentWriter {
    *
    * @param output the view of the working directory through which files are written
    * @param sharedDictionary the dictionary to use, unless the selection can train a better one
+   * @param cooccurrenceBudget the limit of each segment's co-occurrence files, or null for none
    */
   public static List<Segment> write(
       WorkingDirectory workingDirectory,
@@ -57,7 +59,7 @@ public final class SegmentWriter {
       DocumentSelection selection,
       @Nullable SourceDictionary sharedDictionary,
       SourceFileLimits sourceLimits,
-      boolean writesCooccurrences,
+      @Nullable CooccurrenceBudget cooccurrenceBudget,
       StepRunner runner)
       throws IOException {
     List<SegmentWriter> writers = new ArrayList<>();
@@ -76,8 +78,8 @@ public final class SegmentWriter {
       writeDocuments(selection, writers, runner);
       writePostings(selection, writers, runner);
       for (SegmentWriter writer : writers) {
-        if (writesCooccurrences) {
-          writeCooccurrences(workingDirectory, writer.directory, writer.baseName, runner);
+        if (cooccurrenceBudget != null) {
+          writer.writeCooccurrences(cooccurrenceBudget, runner);
         }
         segments.add(Segment.open(workingDirectory, writer.listCreatedFiles()));
       }
@@ -114,19 +116,22 @@ public final class SegmentWriter {
     }
   }
 
-  /** Creates the co-occurrence file in {@code directory} for the postings with {@code baseName}. */
-  static void writeCooccurrences(
-      WorkingDirectory workingDirectory, Directory directory, String baseName, StepRunner runner)
-      throws IOException {
+  private void writeCooccurrences(CooccurrenceBudget budget, StepRunner runner) throws IOException {
     try (SegmentPostings postings =
         SegmentPostings.open(
             workingDirectory.getDirectory(), baseName, workingDirectory.getDamageRecorder())) {
-      CooccurrenceWriter.writeFile(
-          directory, baseName + "." + CooccurrenceFile.EXTENSION, postings, runner);
+      CooccurrenceWriter.writeFiles(
+          directory, baseName, postings, SegmentCooccurrences.createEmpty(), budget, runner);
     }
   }
 
   private LeafFiles listCreatedFiles() {
+    return listFiles(baseName, directory, linkNames);
+  }
+
+  /** Returns the files that {@code directory} has created, and those of {@code linkNames}. */
+  static LeafFiles listFiles(
+      String baseName, TrackingDirectoryWrapper directory, List<String> linkNames) {
     return new LeafFiles(
         baseName,
         Stream.concat(directory.getCreatedFiles().stream(), linkNames.stream())

@@ -113,7 +113,8 @@ final class ResourceMeter {
       return replacedBytes > MIN_WASTED_BYTES_ON_SCARCE_DISK;
     }
     return Math.max(replacedBytes, sumCooccurrenceBytes() - checkpointedCooccurrenceBytes)
-        > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10);
+            > Math.max(MIN_WASTED_BYTES, measurement.statistics.diskBytes() / 10)
+        || replacedBytes > Math.max(MIN_WASTED_BYTES, freeDiskBytes / 4);
   }
 
   /** Returns this engine's part of {@link EngineMemory#getLimitedColumnBytes}. Thread-safe. */

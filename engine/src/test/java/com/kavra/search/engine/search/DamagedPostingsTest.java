@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.postings.SegmentPostings;
-import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class DamagedPostingsTest {
   private static final String PROPERTIES =
       "{\"title\": {\"type\": \"text\"}, \"brand\": {\"type\": \"keyword\"}}";
+  private static final String COOCCURRENCE_EXTENSION = "cooccurrences0";
   private static final int SECTOR_BYTES = 512;
 
   @TempDir private Path directory;
@@ -41,10 +41,10 @@ class DamagedPostingsTest {
   void searchFailsOrIsRight(Damage damage) throws IOException {
     SplittableRandom random = new SplittableRandom(damage.name().hashCode());
     for (String extension :
-        Iterables.concat(SegmentPostings.EXTENSIONS, List.of(CooccurrenceFile.EXTENSION))) {
+        Iterables.concat(SegmentPostings.EXTENSIONS, List.of(COOCCURRENCE_EXTENSION))) {
       Path engineDirectory = directory.resolve(extension);
       try (SearchFixture fixture =
-          extension.equals(CooccurrenceFile.EXTENSION)
+          extension.equals(COOCCURRENCE_EXTENSION)
               ? SearchFixture.createWithCooccurrences(engineDirectory, PROPERTIES)
               : new SearchFixture(engineDirectory, PROPERTIES, "{}")) {
         RandomDocuments values = new RandomDocuments(random);

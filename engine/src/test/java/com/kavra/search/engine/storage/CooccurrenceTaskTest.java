@@ -4,33 +4,41 @@ import static com.kavra.search.engine.storage.EngineHarness.PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A segment gains or loses its co-occurrence file without a rewrite of its other files. */
+/** A segment gains or loses co-occurrence files without a rewrite of its other files. */
 final class CooccurrenceTaskTest {
   private static final int DOCUMENT_COUNT = 4_000;
-  private static final String FILE_NAME = "0.cooccurrences";
+  private static final String FILE_NAME = "0.cooccurrences0";
+  private static final String SINGLE_FILE_NAME = "0.cooccurrences";
   private static final PartitionId OTHER_PARTITION = new PartitionId(0, 1);
 
   @TempDir private Path directory;
   private long freeDiskBytes = 1L << 30;
+  private LongSupplier freeBytesSupplier = () -> freeDiskBytes;
   private EngineHarness harness;
 
   @AfterEach
@@ -39,21 +47,53 @@ final class CooccurrenceTaskTest {
   }
 
   @Test
-  void fileIsAddedWithoutRoomForARewrite() throws IOException {
+  void filesGrowAndShrinkWithTheFreeSpace() throws IOException {
     Path original = loadWithoutFile(/* otherPartitionCount= */ 0);
-    // A task may take half of the free space, and reserves 12 bytes for each of 8 title words.
-    long requiredBytes = 2L * 12 * 8 * DOCUMENT_COUNT + harness.getEngine().getNodeUnflushedBytes();
-    freeDiskBytes = requiredBytes * 9 / 10;
+    startAddition(original);
+    runDueTasks();
+    long fullBytes = sumCooccurrenceBytes(harness.writeCheckpoint());
+    long requiredBytes = harness.getEngine().getStatistics().diskBytes() - fullBytes;
+
+    // The files may take half of the space that is free without them.
+    freeDiskBytes = 0;
     reopenFinalized(original);
-    runDueTasks();
-    assertThat(Files.exists(harness.writeCheckpoint().resolve(FILE_NAME))).isFalse();
+    Path small = fillSpace(fullBytes / 2 + requiredBytes, /* minutes= */ 0);
+    assertThat(sumCooccurrenceBytes(small)).isBetween(fullBytes / 6, fullBytes / 4);
+    assertThat(readFileIds(small)).containsAllEntriesOf(readFileIds(original));
 
-    freeDiskBytes = requiredBytes * 11 / 10;
-    runDueTasks();
+    Path large = fillSpace(fullBytes * 3 / 2 + requiredBytes, /* minutes= */ 1);
+    assertThat(sumCooccurrenceBytes(large)).isBetween(fullBytes * 3 / 5, fullBytes * 3 / 4);
+    assertThat(readFileIds(large)).containsAllEntriesOf(readFileIds(small));
 
-    Path checkpoint = harness.writeCheckpoint();
-    assertThat(Files.exists(checkpoint.resolve(FILE_NAME))).isTrue();
-    assertThat(readFileIds(checkpoint)).containsAllEntriesOf(readFileIds(original));
+    long scarceBytes = fullBytes * 4 / 5 + requiredBytes;
+    assertThat(readFileIds(fillSpace(scarceBytes, /* minutes= */ 2))).isEqualTo(readFileIds(large));
+    Path shrunk = fillSpace(scarceBytes, /* minutes= */ 5);
+    assertThat(sumCooccurrenceBytes(shrunk)).isBetween(fullBytes / 6, fullBytes * 2 / 5);
+    assertThat(readFileIds(shrunk)).containsAllEntriesOf(readFileIds(small));
+    assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void singleFileIsWrittenBelowVersion6AndConvertedWithinItsDisk() throws IOException {
+    Path original = loadWithoutFile(/* otherPartitionCount= */ 0);
+    long requiredBytes = harness.getEngine().getStatistics().diskBytes();
+    // Under half of the 12 bytes for each of 8 title words, which 0.5.0 required.
+    long budgetBytes = 40L * DOCUMENT_COUNT;
+    freeDiskBytes = 0;
+    harness.reopen(original);
+    harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V5));
+    Path single = fillSpace(requiredBytes + 2 * budgetBytes, /* minutes= */ 0);
+    assertThat(readFileIds(single)).containsKey(SINGLE_FILE_NAME).doesNotContainKey(FILE_NAME);
+    assertThat(sumCooccurrenceBytes(single)).isBetween(budgetBytes * 4 / 5, budgetBytes);
+
+    harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V6));
+    Path converted = fillSpace(requiredBytes + 2 * budgetBytes, /* minutes= */ 1);
+
+    assertThat(readFileIds(converted))
+        .containsKey(FILE_NAME)
+        .doesNotContainKey(SINGLE_FILE_NAME)
+        .containsAllEntriesOf(readFileIds(original));
+    assertThat(sumCooccurrenceBytes(converted)).isBetween(budgetBytes * 4 / 5, budgetBytes);
   }
 
   @Test
@@ -104,7 +144,8 @@ final class CooccurrenceTaskTest {
     Path second = harness.writeCheckpoint();
 
     assertThat(Maps.difference(readFileIds(first), readFileIds(second)).entriesDiffering())
-        .containsOnlyKeys(FILE_NAME);
+        .containsOnlyKeys(
+            Sets.filter(readFileIds(first).keySet(), name -> name.contains("cooccurrences")));
     harness.reopen(first);
     runDueTasks();
     assertThat(readFileIds(harness.writeCheckpoint())).isEqualTo(readFileIds(first));
@@ -115,7 +156,7 @@ final class CooccurrenceTaskTest {
     Path original = loadWithoutFile(/* otherPartitionCount= */ 0);
     startAddition(original);
     EngineHarness.runTask(harness.indexingTasks);
-    assertThat(listWorkingFiles()).anyMatch(name -> name.endsWith(".cooccurrences"));
+    assertThat(listWorkingFiles()).anyMatch(name -> name.endsWith(".cooccurrences0"));
     harness.close();
     assertThat(listWorkingFiles()).isEmpty();
 
@@ -164,7 +205,7 @@ final class CooccurrenceTaskTest {
     runDueTasks();
     Path checkpoint = harness.writeCheckpoint();
     long loadedBytes = harness.getEngine().getStatistics().diskBytes();
-    long fileBytes = Files.size(checkpoint.resolve(FILE_NAME));
+    long fileBytes = sumCooccurrenceBytes(checkpoint);
     freeDiskBytes = 40 << 10;
     harness.reopen(checkpoint);
     runDueTasks();
@@ -181,11 +222,46 @@ final class CooccurrenceTaskTest {
     assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT / 10);
   }
 
+  static long sumCooccurrenceBytes(Path checkpoint) throws IOException {
+    try (Stream<Path> files = Files.list(checkpoint)) {
+      return files
+          .filter(file -> file.getFileName().toString().contains(".cooccurrences"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    }
+  }
+
+  /** Runs the due tasks on a disk with {@code capacityBytes} for segments, and checkpoints. */
+  private Path fillSpace(long capacityBytes, int minutes) {
+    ShardEngine engine = harness.getEngine();
+    freeBytesSupplier = () -> capacityBytes - sumWorkingBytes() + engine.getNodeUnflushedBytes();
+    for (int round = 0; round < 10; round++) {
+      engine.createSnapshot().release();
+      engine.runPeriodicChecks(Duration.ofMinutes(minutes).toNanos());
+      harness.runAllTasks();
+    }
+    return harness.writeCheckpoint();
+  }
+
+  /** Returns the size of the files of the open segments. Links to one file count once. */
+  private long sumWorkingBytes() {
+    Map<Object, Long> sizes = new HashMap<>();
+    try {
+      for (String name : listWorkingFiles()) {
+        BasicFileAttributes file = Files.readAttributes(Path.of(name), BasicFileAttributes.class);
+        sizes.put(file.fileKey(), name.endsWith("columns") ? 0 : file.size());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** Returns the checkpoint of one clustered segment of feature version 3. */
   private Path loadWithoutFile(int otherPartitionCount) throws IOException {
     harness =
         new EngineHarness(
-            ScarceDisk.wrapDirectory(directory, () -> freeDiskBytes),
+            ScarceDisk.wrapDirectory(directory, () -> freeBytesSupplier.getAsLong()),
             new EngineSettings(
                 DOCUMENT_COUNT, 128 << 20, Duration.ZERO, 1 << 28, 16, 3, 0.3, 100, 1 << 30));
     harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V3));
@@ -204,7 +280,7 @@ final class CooccurrenceTaskTest {
 
   private void reopenFinalized(Path checkpoint) throws IOException {
     harness.reopen(checkpoint);
-    harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V4));
+    harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V6));
   }
 
   private void startAddition(Path checkpoint) throws IOException {

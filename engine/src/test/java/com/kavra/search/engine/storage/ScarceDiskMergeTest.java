@@ -232,8 +232,10 @@ final class ScarceDiskMergeTest {
       }
       long loadedBytes = runMergesAndGetDiskBytes(harness);
       Path checkpoint = harness.writeCheckpoint();
-      long otherBytes = loadedBytes - Files.size(checkpoint.resolve("0.cooccurrences"));
-      freeDiskBytes = otherBytes + loadedBytes + harness.getEngine().getNodeUnflushedBytes();
+      // The merge links the sources, and may take half of the free space: all but half an index.
+      long indexBytes = CooccurrenceTaskTest.sumCooccurrenceBytes(checkpoint);
+      long writtenBytes = loadedBytes - indexBytes - Files.size(checkpoint.resolve("0.source0"));
+      freeDiskBytes = 2 * writtenBytes + indexBytes + harness.getEngine().getNodeUnflushedBytes();
       harness.reopen(checkpoint);
       EngineSnapshot snapshot = harness.getEngine().createSnapshot();
       IntStream.range(0, 1_000_000).forEach(_ -> snapshot.recordSearch());
@@ -245,7 +247,7 @@ final class ScarceDiskMergeTest {
       freeDiskBytes = 1L << 30;
       runMergesAndGetDiskBytes(harness);
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
-      assertThat(Files.exists(harness.writeCheckpoint().resolve("0.cooccurrences"))).isTrue();
+      assertThat(Files.exists(harness.writeCheckpoint().resolve("0.cooccurrences0"))).isTrue();
     }
   }
 

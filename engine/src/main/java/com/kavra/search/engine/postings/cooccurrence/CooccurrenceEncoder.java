@@ -1,209 +1,161 @@
 package com.kavra.search.engine.postings.cooccurrence;
 
-import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex.Location;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex.Subset;
 import com.kavra.search.engine.postings.file.LineInts;
 import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.file.RecordWriter;
 import com.kavra.search.engine.postings.file.UnitBuffer;
-import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
-/**
- * Encodes one {@link CooccurrenceIndex} by two counting sorts: of the documents by class, and of
- * their positions by term. Not thread-safe.
- */
+/** Encodes the {@link CooccurrenceIndex}es of one field. Thread-safe. */
 final class CooccurrenceEncoder {
-  /** The documents whose rows are loaded together. */
-  private static final int BATCH_SIZE = 256;
-
-  private static final char END_OF_ROW = Character.MAX_VALUE;
-
   /** The arrays of the sort by class, the end of the row, and the encoded document. */
-  private static final long HEAP_BYTES_PER_DOCUMENT = 24;
+  private static final long HEAP_BYTES_PER_DOCUMENT = 26;
 
-  /** The term in {@link #rows}, the position, and the encoded position. */
-  private static final long HEAP_BYTES_PER_PAIR = 9;
+  /** The id in the row, the member, and the encoded position with its subsets. */
+  private static final long HEAP_BYTES_PER_PAIR = 12;
 
-  private static final long ALLOWED_PAIRS_PER_DOCUMENT = 12;
-  private static final long ALLOWED_EXTRA_PAIR_COUNT = 1 << 17;
+  /** Its counter, and the key and the start of its set. */
+  private static final long HEAP_BYTES_PER_ID = 16;
 
+  private final StoredField field;
   private final ForwardIndex forwardIndex;
-  private final int size;
+  private final CooccurrenceFormat format;
+  private final int[] classOrder;
 
-  // By class and by term: first the size of its part of the sorted array, then the end of its
-  // content.
-  private final int[] classEnds = new int[ScoreClass.COUNT];
-  private final int[] termEnds;
-
-  /**
-   * For each document in order, its distinct terms before the lead, and then {@link #END_OF_ROW}.
-   */
-  private char[] rows;
-
-  private int rowsLength;
-
-  /** By position, the index in {@link #rows}. */
-  private final int[] rowStarts;
+  /** Arrays of a 0 for each id. Clearing one takes longer than encoding a small lead. */
+  private final Queue<int[]> freeCounters = new ConcurrentLinkedQueue<>();
 
   /** The bytes of an index, and its location if they start at offset 0. */
-  record EncodedIndex(UnitBuffer units, CooccurrenceIndex.Location location) {}
+  record EncodedIndex(UnitBuffer units, Location location) {}
 
-  private CooccurrenceEncoder(ForwardIndex forwardIndex, int leadNumber, int size) {
+  CooccurrenceEncoder(StoredField field, ForwardIndex forwardIndex, CooccurrenceFormat format) {
+    this.field = field;
     this.forwardIndex = forwardIndex;
-    this.size = size;
-    this.rows =
-        new char[Math.toIntExact(forwardIndex.getPairCount(leadNumber) + size + BATCH_SIZE)];
-    this.rowStarts = new int[size];
-    this.termEnds = new int[leadNumber];
+    this.format = format;
+    this.classOrder =
+        format == CooccurrenceFormat.PARTS
+            ? ScoreClass.listBestFirst(field.getAverageLength())
+            : IntStream.range(0, ScoreClass.COUNT).toArray();
   }
 
-  /** Returns the heap that encoding the index of any lead with {@code documentCount} is allowed. */
-  static long estimateHeapBytes(int documentCount) {
-    return estimateHeapBytes(
-        documentCount, ALLOWED_EXTRA_PAIR_COUNT + ALLOWED_PAIRS_PER_DOCUMENT * documentCount);
+  /** Returns about the heap that {@link #encodeIndex} takes for a lead of {@code documentCount}. */
+  long estimateHeapBytes(int leadNumber, int documentCount) {
+    return HEAP_BYTES_PER_DOCUMENT * documentCount
+        + HEAP_BYTES_PER_PAIR * forwardIndex.getPairCount(leadNumber)
+        + HEAP_BYTES_PER_ID * (forwardIndex.getKeywordCount() + leadNumber);
   }
 
-  /** Returns about the heap that encoding takes, given {@link ForwardIndex#getPairCount}. */
-  static long estimateHeapBytes(int documentCount, long pairCount) {
-    return HEAP_BYTES_PER_DOCUMENT * documentCount + HEAP_BYTES_PER_PAIR * pairCount;
-  }
-
-  /** Encodes the index of {@code lead}, a term of {@code field} with {@code leadNumber}. */
-  static EncodedIndex encodeIndex(
-      StoredField field,
-      FrequentTerm lead,
-      int leadNumber,
-      ForwardIndex forwardIndex,
-      Runnable cancellationCheck) {
-    CooccurrenceEncoder encoder =
-        new CooccurrenceEncoder(forwardIndex, leadNumber, lead.documentCount());
-    int maxDocument = field.getMaxDocument();
-    OccurrenceReader occurrences =
-        new OccurrenceReader(field.findPostings(lead.text()), 0, maxDocument, cancellationCheck);
-    int[] documents = encoder.sortDocuments(occurrences, field);
+  /** Encodes the index of the term with {@code leadNumber}, which has {@code size} documents. */
+  EncodedIndex encodeIndex(int leadNumber, int size, Runnable cancellationCheck) {
+    boolean isExtended = format.isExtended(size);
+    int[] counters =
+        Objects.requireNonNullElseGet(
+            freeCounters.poll(), () -> new int[forwardIndex.getIdCount()]);
+    LeadPostings lead =
+        new LeadPostings(
+            forwardIndex, leadNumber, isExtended, field, classOrder, counters, cancellationCheck);
+    freeCounters.add(counters);
     UnitBuffer output = new UnitBuffer();
     LineInts.writeValues(
-        documents, documents.length, PackedInts.computeBitWidth(maxDocument), output);
-    int[] directory =
-        encoder.writeSets(encoder.sortPositions(cancellationCheck), output, cancellationCheck);
+        lead.documents, size, PackedInts.computeBitWidth(field.getMaxDocument()), output);
+
+    IntArrayList directory;
+    int precisions = Location.NO_TABLES;
+    if (format == CooccurrenceFormat.PARTS) {
+      SetTable.Writer tables = new SetTable.Writer(size, output, cancellationCheck);
+      precisions = writeTables(lead.sets, leadNumber, isExtended, tables);
+      directory = tables.getDirectory();
+    } else {
+      directory = writeSets(lead.sets, leadNumber, size, output, cancellationCheck);
+    }
     int runsOffset = Math.toIntExact(output.getOffset());
-    encoder.writeRuns(output);
-    CooccurrenceIndex.Location location =
-        new CooccurrenceIndex.Location(
-            0, documents.length, runsOffset, Math.toIntExact(output.getOffset()));
-    LineInts.writeValues(directory, directory.length, location.getDirectoryBits(), output);
+    writeRuns(lead, output);
+    Location location =
+        new Location(0, size, runsOffset, Math.toIntExact(output.getOffset()), precisions);
+    LineInts.writeValues(
+        directory.elements(), directory.size(), location.getDirectoryBits(), output);
     return new EncodedIndex(output, location);
   }
 
-  /** Returns the documents by position, and counts those of each term. */
-  private int[] sortDocuments(OccurrenceReader occurrences, FieldLengths lengths) {
-    int[] documents = new int[size];
-    short[] classes = new short[size];
-    int[] unsortedStarts = new int[size];
-    int[] batch = new int[BATCH_SIZE];
-    int[] frequencies = new int[BATCH_SIZE];
-    int[] norms = new int[BATCH_SIZE];
-    long[] starts = new long[BATCH_SIZE];
-    int[] rowLengths = new int[BATCH_SIZE];
-    for (int start = 0; start < size; start += BATCH_SIZE) {
-      int count = occurrences.readBatch(batch, frequencies);
-      System.arraycopy(batch, 0, documents, start, count);
-      lengths.gatherNorms(batch, count, norms, Scratch.acquireForThread());
-      forwardIndex.locateRows(batch, count, starts, rowLengths);
-      for (int i = 0; i < count; i++) {
-        unsortedStarts[start + i] = rowsLength;
-        int scoreClass =
-            ScoreClass.computeClass(frequencies[i], appendRow(starts[i], rowLengths[i]), norms[i]);
-        classes[start + i] = (short) scoreClass;
-        classEnds[scoreClass]++;
+  /** Returns {@link Location#precisions}. */
+  private int writeTables(
+      KeyedSets sets, int leadNumber, boolean isExtended, SetTable.Writer tables) {
+    int keywordCount = forwardIndex.getKeywordCount();
+    KeyedSets subsets = isExtended ? selectSubsets(sets, keywordCount) : null;
+    removeFlags(sets.getMembers());
+    int precisions = tables.writeTable(sets, keywordCount, leadNumber);
+    if (subsets != null) {
+      precisions |= tables.writeTable(sets, 0, keywordCount) << Byte.SIZE;
+      precisions |= tables.writeTable(subsets, 0, leadNumber * Subset.COUNT) << 2 * Byte.SIZE;
+    }
+    return precisions;
+  }
+
+  /** Returns the positions with each flag in the large sets of terms. */
+  private static KeyedSets selectSubsets(KeyedSets sets, int keywordCount) {
+    int[] members = sets.getMembers();
+    KeyedSets subsets = new KeyedSets(new int[0]);
+    for (int index = sets.countSetsBelow(keywordCount); index < sets.getSetCount(); index++) {
+      int size = sets.getSize(index);
+      for (int flag = 0;
+          size >= CooccurrenceIndex.MIN_SUBDIVIDED_SIZE && flag < Subset.COUNT;
+          flag++) {
+        int[] positions = subsets.reserveMembers(size);
+        int start = subsets.getStart(subsets.getSetCount());
+        int end = start;
+        for (int i = sets.getStart(index), last = i + size; i < last; i++) {
+          positions[end] = members[i] >>> LeadPostings.FLAG_BITS;
+          end += members[i] >>> flag & 1;
+        }
+        subsets.addSet(Subset.computeKey(sets.getKey(index) - keywordCount, flag), end - start);
       }
     }
-    int[] sorted = new int[convertToStarts(classEnds)];
-    for (int i = 0; i < size; i++) {
-      int position = classEnds[classes[i]]++;
-      sorted[position] = documents[i];
-      rowStarts[position] = unsortedStarts[i];
-    }
-    return sorted;
+    return subsets;
   }
 
-  /**
-   * Adds a row of the forward index to {@link #rows}, counts its terms, and returns their highest
-   * frequency.
-   */
-  private int appendRow(long start, int length) {
-    rows = ArrayUtil.grow(rows, rowsLength + length + 1);
-    forwardIndex.copyRow(start, length, rows, rowsLength);
-    rows[rowsLength + length] = END_OF_ROW;
-    int end = rowsLength;
-    int maxFrequency = 1;
-    for (int i = end, previous = -1, frequency = 0; rows[i] < termEnds.length; i++) {
-      char term = rows[i];
-      int isNew = (previous - term) >>> 31;
-      rows[end] = term;
-      end += isNew;
-      termEnds[term] += isNew;
-      frequency = (frequency & (isNew - 1)) + 1;
-      maxFrequency = Math.max(maxFrequency, frequency);
-      previous = term;
+  /** Overwrites {@code members} with their positions. */
+  private static void removeFlags(int[] members) {
+    for (int i = 0; i < members.length; i++) {
+      members[i] >>>= LeadPostings.FLAG_BITS;
     }
-    rows[end] = END_OF_ROW;
-    rowsLength = end + 1;
-    return maxFrequency;
   }
 
-  /** Returns the positions of each term, one term after another. */
-  private int[] sortPositions(Runnable cancellationCheck) {
-    int[] positions = new int[convertToStarts(termEnds)];
-    for (int position = 0; position < size; position++) {
-      if (position % BATCH_SIZE == 0) {
-        cancellationCheck.run();
-      }
-      for (int i = rowStarts[position]; rows[i] != END_OF_ROW; i++) {
-        positions[termEnds[rows[i]]++] = position;
-      }
-    }
-    return positions;
-  }
-
-  /** Replaces each of {@code sizes} by the sum of the earlier ones, and returns the sum of all. */
-  private static int convertToStarts(int[] sizes) {
-    int total = 0;
-    for (int i = 0; i < sizes.length; i++) {
-      int start = total;
-      total = Math.addExact(total, sizes[i]);
-      sizes[i] = start;
-    }
-    return total;
-  }
-
-  /** Returns the directory. */
-  private int[] writeSets(int[] positions, UnitBuffer output, Runnable cancellationCheck) {
+  /** Writes the sets of {@link CooccurrenceFormat#SINGLE_FILE}, and returns the directory. */
+  private static IntArrayList writeSets(
+      KeyedSets sets, int leadNumber, int size, UnitBuffer output, Runnable cancellationCheck) {
+    removeFlags(sets.getMembers());
     PositionSet.Writer writer = new PositionSet.Writer(size, output);
-    int[] directory = new int[termEnds.length];
-    for (int term = 0, start = 0; term < termEnds.length; start = termEnds[term++]) {
-      if (termEnds[term] > start) {
-        OccurrenceReader.checkCancellation(cancellationCheck, termEnds[term] - start);
-        directory[term] = Math.toIntExact(output.getOffset());
-        writer.writeSet(positions, start, termEnds[term]);
-      }
+    int[] directory = new int[leadNumber];
+    for (int index = 0; index < sets.getSetCount(); index++) {
+      OccurrenceReader.checkCancellation(cancellationCheck, sets.getSize(index));
+      directory[sets.getKey(index)] = Math.toIntExact(output.getOffset());
+      writer.writeSet(sets.getMembers(), sets.getStart(index), sets.getStart(index + 1));
     }
-    return directory;
+    return IntArrayList.wrap(directory);
   }
 
-  private void writeRuns(UnitBuffer output) {
-    RecordWriter record = new RecordWriter();
-    record.writeVarLong(Arrays.stream(classEnds).filter(end -> end > 0).distinct().count());
-    for (int scoreClass = 0, start = 0;
-        scoreClass < classEnds.length;
-        start = classEnds[scoreClass++]) {
-      if (classEnds[scoreClass] > start) {
-        record.writeVarLong(scoreClass);
-        record.writeVarLong(classEnds[scoreClass] - start);
+  private void writeRuns(LeadPostings lead, UnitBuffer output) {
+    RecordWriter runs = new RecordWriter();
+    int runCount = 0;
+    int start = 0;
+    for (int scoreClass : classOrder) {
+      if (lead.classEnds[scoreClass] > start) {
+        runs.writeVarLong(scoreClass);
+        runs.writeVarLong(lead.classEnds[scoreClass] - start);
+        runCount++;
+        start = lead.classEnds[scoreClass];
       }
     }
+    RecordWriter record = new RecordWriter();
+    record.writeVarLong(runCount);
+    record.copyRange(runs, 0, runs.getLength());
     output.writePrefixedRecord(record);
   }
 }

@@ -8,132 +8,187 @@ import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceEncoder.EncodedIndex;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex.Location;
-import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.UnitBuffer;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.Directory;
 
 /**
- * Writes a {@link CooccurrenceFile} from a segment's finished postings. Confined to the merge's
- * thread.
+ * Writes {@link CooccurrenceFile}s from a segment's finished postings, within a {@link
+ * CooccurrenceBudget}. Confined to the merge's thread.
  */
 public final class CooccurrenceWriter {
   /** The pairs of terms in a document grow with the square of its length. */
   private static final float MAX_AVERAGE_LENGTH = 20;
 
-  /** A term that more than one document in this many has is read fastest as a bitmap. */
-  private static final int MIN_INVERSE_LEAD_DENSITY = 8;
+  // The most disk space for each token of a field.
+  private static final int SINGLE_FILE_BYTES_PER_TOKEN = 12;
+  private static final int PARTS_BYTES_PER_TOKEN = 16;
 
-  /**
-   * The disk space for each posting of a numbered term. Rarer terms get no number once it is spent.
-   */
-  private static final int MAX_BYTES_PER_POSTING = 12;
-
-  /** Keeps the arrays and the offsets of one index within the range of an int. */
+  /** Keeps the arrays, the members and the offsets of one index within the range of an int. */
   private static final long MAX_STEP_HEAP_BYTES = 4L << 30;
 
-  private static final Location NO_INDEX = new Location(0, 0, 0, 0);
+  /** What one index may take even if the steps of a small segment have less. */
+  private static final long MIN_STEP_HEAP_BYTES = 4 << 20;
 
-  private final CheckedOutput output;
+  /** A {@link CooccurrenceBudget} for each document. It is 0 if no field suits an index. */
+  public record DocumentCost(int diskBytes, int heapBytes) {}
+
+  private final SegmentPostings postings;
+  private final CooccurrenceBudget budget;
+  private final List<FrequentTerm> keywords;
+  private final CooccurrenceOutput output;
   private final StepRunner runner;
-  private final List<CooccurrenceFile.Entry> entries = new ArrayList<>();
 
-  private CooccurrenceWriter(CheckedOutput output, StepRunner runner) {
+  // The current field: the number of its next term, and whether that term did not fit.
+  private int nextNumber;
+  private boolean isFull;
+
+  private CooccurrenceWriter(
+      SegmentPostings postings,
+      CooccurrenceBudget budget,
+      List<FrequentTerm> keywords,
+      CooccurrenceOutput output,
+      StepRunner runner) {
+    this.postings = postings;
+    this.budget = budget;
+    this.keywords = keywords;
     this.output = output;
     this.runner = runner;
   }
 
+  /** Returns the budget that does not limit the files of {@code postings}. */
+  public static DocumentCost estimateCost(SegmentPostings postings, CooccurrenceFormat format) {
+    boolean hasParts = format == CooccurrenceFormat.PARTS;
+    int diskBytes = 0;
+    int heapBytes = 0;
+    for (int ordinal : streamIndexedOrdinals(postings).toArray()) {
+      int length = (int) Math.ceil(requireNonNull(postings.findField(ordinal)).getAverageLength());
+      int tokenCount =
+          hasParts ? length : Math.min(length, FrequentTerm.MAX_SINGLE_FILE_POSTINGS_PER_DOCUMENT);
+      int keywordCount = hasParts ? FrequentTerm.MAX_KEYWORDS_PER_DOCUMENT : 0;
+      diskBytes += tokenCount * (hasParts ? PARTS_BYTES_PER_TOKEN : SINGLE_FILE_BYTES_PER_TOKEN);
+      heapBytes =
+          Math.max(heapBytes, ForwardIndex.estimateHeapBytesPerDocument(keywordCount + tokenCount));
+    }
+    return new DocumentCost(diskBytes, heapBytes);
+  }
+
+  /** Returns whether the parts of {@code existing} have every index that {@code postings} can. */
+  public static boolean isComplete(SegmentPostings postings, SegmentCooccurrences existing) {
+    return streamIndexedOrdinals(postings).allMatch(existing::isFieldComplete);
+  }
+
   /**
-   * Returns about the most bytes of the file for {@code postings}, which is 0 if no field suits it.
+   * Creates files under {@code baseName} with the indexes of the short text fields of {@code
+   * postings} that the parts of {@code existing} lack, as far as they fit {@code budget}.
    */
-  public static long estimateDiskBytes(SegmentPostings postings) {
-    return Arrays.stream(postings.getFieldOrdinals())
-        .mapToLong(ordinal -> estimateDiskBytes(requireNonNull(postings.findField(ordinal))))
-        .sum();
-  }
-
-  /** Returns the heap for each document that writing the file takes beside its steps. */
-  public static int estimateHeapBytesPerDocument(SegmentPostings postings) {
-    return Arrays.stream(postings.getFieldOrdinals())
-        .mapToObj(ordinal -> requireNonNull(postings.findField(ordinal)))
-        .filter(field -> estimateDiskBytes(field) > 0)
-        .mapToInt(field -> ForwardIndex.estimateHeapBytesPerDocument(field.getAverageLength()))
-        .max()
-        .orElse(0);
-  }
-
-  /** Creates {@code fileName} with the indexes of the short text fields of {@code postings}. */
-  public static void writeFile(
-      Directory directory, String fileName, SegmentPostings postings, StepRunner runner)
+  public static void writeFiles(
+      Directory directory,
+      String baseName,
+      SegmentPostings postings,
+      SegmentCooccurrences existing,
+      CooccurrenceBudget budget,
+      StepRunner runner)
       throws IOException {
-    try (CheckedOutput output = new CheckedOutput(directory, fileName, CooccurrenceFile.FORMAT)) {
-      CooccurrenceWriter writer = new CooccurrenceWriter(output, runner);
-      for (int ordinal : postings.getFieldOrdinals()) {
-        StoredField field = requireNonNull(postings.findField(ordinal));
-        if (estimateDiskBytes(field) > 0) {
-          writer.writeField(ordinal, field);
-        }
+    List<FieldPlan> plans =
+        streamIndexedOrdinals(postings)
+            .filter(ordinal -> !existing.isFieldComplete(ordinal))
+            .mapToObj(ordinal -> planField(postings, ordinal, existing, budget, runner))
+            .toList();
+    FieldPlan.divideBudget(plans, budget.diskBytes());
+    List<FrequentTerm> keywords =
+        budget.format() == CooccurrenceFormat.PARTS
+            ? FrequentTerm.selectKeywords(postings, runner.getCancellationCheck())
+            : List.of();
+    try (CooccurrenceOutput output =
+        new CooccurrenceOutput(
+            directory, baseName, budget.format(), keywords, existing.getNextPartNumber())) {
+      CooccurrenceWriter writer =
+          new CooccurrenceWriter(postings, budget, keywords, output, runner);
+      long plannedBytes = plans.stream().mapToLong(FieldPlan::getPlannedBytes).sum();
+      for (FieldPlan plan : plans) {
+        // What a field does not use goes to the later ones.
+        double share = (double) plan.getPlannedBytes() / (double) Math.max(1, plannedBytes);
+        plannedBytes -= plan.getPlannedBytes();
+        writer.writeField(
+            plan, (long) (share * (double) (budget.diskBytes() - output.estimateBytes())));
       }
-      output.writeTrailer(writer.entries, CooccurrenceFile.Entry::writeTo);
-      output.finishFile();
+      output.finishFiles();
     }
   }
 
-  private static long estimateDiskBytes(StoredField field) {
-    float length = field.getAverageLength();
-    return !field.isCommonText() || length < 2 || length > MAX_AVERAGE_LENGTH
-        ? 0
-        : (long) Math.ceil(Math.min(length, FrequentTerm.MAX_POSTINGS_PER_DOCUMENT))
-            * MAX_BYTES_PER_POSTING
-            * field.getMaxDocument();
+  private static IntStream streamIndexedOrdinals(SegmentPostings postings) {
+    return Arrays.stream(postings.getFieldOrdinals())
+        .filter(
+            ordinal -> {
+              StoredField field = requireNonNull(postings.findField(ordinal));
+              return field.isCommonText()
+                  && field.getAverageLength() >= 2
+                  && field.getAverageLength() <= MAX_AVERAGE_LENGTH;
+            });
   }
 
-  private void writeField(int ordinal, StoredField field) throws IOException {
+  private static FieldPlan planField(
+      SegmentPostings postings,
+      int ordinal,
+      SegmentCooccurrences existing,
+      CooccurrenceBudget budget,
+      StepRunner runner) {
+    FieldCooccurrences indexed = existing.findField(ordinal);
+    return new FieldPlan(
+        ordinal,
+        requireNonNull(postings.findField(ordinal)),
+        FrequentTerm.selectTerms(postings, ordinal, budget.format(), runner.getCancellationCheck()),
+        indexed == null ? 0 : indexed.getTermCount(),
+        budget);
+  }
+
+  private void writeField(FieldPlan plan, long diskBytes) throws IOException {
+    int maxDocument = plan.field.getMaxDocument();
     List<FrequentTerm> terms =
-        FrequentTerm.selectTerms(field, field.getMaxDocument(), runner.getCancellationCheck());
-    ForwardIndex forwardIndex = ForwardIndex.build(field, terms, field.getMaxDocument(), runner);
-    if (forwardIndex == null) {
+        FrequentTerm.limitPostings(
+            plan.listTerms(diskBytes),
+            ForwardIndex.computeMaxPostingCount(budget.heapBytes(), maxDocument)
+                - FrequentTerm.sumPostings(keywords));
+    if (!plan.terms.isEmpty() && terms.size() <= plan.firstNumber) {
       return;
     }
-    long endOffset = output.getOffset() + estimateDiskBytes(field);
-    Iterator<FrequentTerm> unwrittenTerms = terms.iterator();
+    ForwardIndex forwardIndex =
+        terms.isEmpty() ? null : ForwardIndex.build(postings, maxDocument, keywords, terms, runner);
+    if (forwardIndex == null) {
+      output.addUnindexedField(plan);
+      return;
+    }
+    CooccurrenceEncoder encoder =
+        new CooccurrenceEncoder(plan.field, forwardIndex, budget.format());
+    long maxBytes = output.estimateBytes() + diskBytes;
+    nextNumber = plan.firstNumber;
+    isFull = false;
     runner.runSteps(
-        IntStream.range(0, terms.size())
-            .takeWhile(_ -> output.getOffset() < endOffset)
-            .mapToObj(number -> createStep(field, terms.get(number), number, forwardIndex))
+        IntStream.range(plan.firstNumber, terms.size())
+            .takeWhile(_ -> !isFull)
+            .mapToObj(number -> createStep(encoder, number, terms.get(number), maxDocument))
             .iterator(),
         (EncodedIndex index) -> {
-          Location relative = index.location();
-          Location location =
-              new Location(
-                  output.writeUnits(index.units()),
-                  relative.size(),
-                  relative.runsOffset(),
-                  relative.directoryOffset());
-          entries.add(new CooccurrenceFile.Entry(ordinal, unwrittenTerms.next().text(), location));
+          isFull = isFull || !output.tryAddIndex(plan, nextNumber, index, maxBytes);
+          nextNumber += isFull ? 0 : 1;
         });
+    output.finishPart(plan, nextNumber, /* isLast= */ nextNumber == plan.terms.size());
   }
 
   private Step<EncodedIndex> createStep(
-      StoredField field, FrequentTerm lead, int leadNumber, ForwardIndex forwardIndex) {
-    long heapBytes =
-        CooccurrenceEncoder.estimateHeapBytes(
-            lead.documentCount(), forwardIndex.getPairCount(leadNumber));
-    long maxHeapBytes =
-        Math.max(
-            runner.getMaxHeapBytes(), CooccurrenceEncoder.estimateHeapBytes(lead.documentCount()));
-    return lead.documentCount() > field.getMaxDocument() / MIN_INVERSE_LEAD_DENSITY
-            || heapBytes > Math.min(maxHeapBytes, MAX_STEP_HEAP_BYTES)
-        ? new Step<>(0, _ -> new EncodedIndex(new UnitBuffer(), NO_INDEX))
+      CooccurrenceEncoder encoder, int leadNumber, FrequentTerm lead, int maxDocument) {
+    int size = lead.documentCount();
+    long heapBytes = encoder.estimateHeapBytes(leadNumber, size);
+    return !budget.format().isLead(size, maxDocument)
+            || heapBytes
+                > Math.clamp(runner.getMaxHeapBytes(), MIN_STEP_HEAP_BYTES, MAX_STEP_HEAP_BYTES)
+        ? new Step<>(0, _ -> new EncodedIndex(new UnitBuffer(), Location.NO_INDEX))
         : new Step<>(
             heapBytes,
-            cancellationCheck ->
-                CooccurrenceEncoder.encodeIndex(
-                    field, lead, leadNumber, forwardIndex, cancellationCheck));
+            cancellationCheck -> encoder.encodeIndex(leadNumber, size, cancellationCheck));
   }
 }

@@ -1,16 +1,24 @@
 package com.kavra.search.engine.postings.cooccurrence;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.postings.TermFrequencies;
+import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.set.DocumentSetReader;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the documents of a term in order, with its frequency in each. Not thread-safe. */
+/** Reads the documents of a term in order, with its {@link RowEntry} in each. Not thread-safe. */
 final class OccurrenceReader {
-  private final TermFrequencies term;
-  private final Runnable cancellationCheck;
+  private final TermPostings term;
+  private final int id;
   private final DocumentSetReader documents;
   private final DocumentSetReader repeatingDocuments;
+
+  /** Null for a keyword value. */
+  private final @Nullable IntSequence firstPositions;
+
+  private final IntSequence laterPositions;
+  private int rank;
 
   // The current batch of repeating documents, and where their later positions start.
   private final int[] repeating;
@@ -21,10 +29,13 @@ final class OccurrenceReader {
 
   /** Creates a reader of the documents from {@code fromDocument} to {@code toDocument - 1}. */
   OccurrenceReader(
-      TermFrequencies term, int fromDocument, int toDocument, Runnable cancellationCheck) {
-    this.cancellationCheck = cancellationCheck;
+      TermPostings term, int id, boolean hasPositions, int fromDocument, int toDocument) {
     this.term = term;
+    this.id = id;
     this.documents = new DocumentSetReader(term.getDocuments(), fromDocument, toDocument);
+    this.rank = term.getDocuments().countBelow(fromDocument);
+    this.firstPositions = hasPositions ? term.getFirstPositions() : null;
+    this.laterPositions = term.getLaterPositions();
     this.repeatingDocuments =
         new DocumentSetReader(term.getRepeatingDocuments(), fromDocument, toDocument);
     this.repeatingRank = term.getRepeatingDocuments().countBelow(fromDocument);
@@ -42,24 +53,27 @@ final class OccurrenceReader {
     }
   }
 
-  boolean hasMore() {
-    return documents.hasMore();
-  }
-
-  /**
-   * Fills {@code batch} with the next documents, and returns their number, or 0 at the end.
-   * Frequencies are cut to {@link ScoreClass#MAX_FREQUENCY}.
-   */
-  int readBatch(int[] batch, int[] frequencies) {
+  /** Fills {@code batch} with the next documents, and returns their number, or 0 at the end. */
+  int readBatch(int[] batch, int[] entries) {
     int count = documents.readBatch(batch);
-    checkCancellation(cancellationCheck, count);
-    Arrays.fill(frequencies, 0, count, 1);
+    if (firstPositions == null) {
+      Arrays.fill(entries, 0, count, RowEntry.create(id, 0));
+      return count;
+    }
+    firstPositions.copyTo(rank, entries, 0, count);
+    rank += count;
+    for (int i = 0; i < count; i++) {
+      entries[i] = RowEntry.create(id, entries[i]);
+    }
     for (int i = 0; count > 0 && hasRepeatingDocumentUpTo(batch[count - 1]); repeatingIndex++) {
       while (batch[i] < repeating[repeatingIndex]) {
         i++;
       }
-      int frequency = 1 + laterStarts[repeatingIndex + 1] - laterStarts[repeatingIndex];
-      frequencies[i] = Math.min(frequency, ScoreClass.MAX_FREQUENCY);
+      for (int later = laterStarts[repeatingIndex];
+          later < laterStarts[repeatingIndex + 1];
+          later++) {
+        entries[i] = RowEntry.addOccurrence(entries[i], laterPositions.get(later));
+      }
     }
     return count;
   }

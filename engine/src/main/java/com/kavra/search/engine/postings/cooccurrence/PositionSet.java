@@ -1,16 +1,19 @@
 package com.kavra.search.engine.postings.cooccurrence;
 
 import com.kavra.search.engine.postings.file.CheckedFile;
+import com.kavra.search.engine.postings.file.IntSequence;
 import com.kavra.search.engine.postings.file.PackedInts;
 import com.kavra.search.engine.postings.file.RecordReader;
 import com.kavra.search.engine.postings.file.RecordWriter;
 import com.kavra.search.engine.postings.file.UnitBuffer;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The positions of one {@link CooccurrenceIndex} whose documents have another term, read in place.
- * Not thread-safe.
+ * The positions of one {@link CooccurrenceIndex} whose documents have another term or a keyword
+ * value, read in place. Not thread-safe.
  *
  * <p>The positions are divided into <em>windows</em> of equal length, with about 200 members each.
  * A prefixed record has the number of members, and then the only window, or else the length of
@@ -27,6 +30,8 @@ public final class PositionSet {
   /** A window in which one position in this many is a member is a bitmap. */
   private static final int BITMAP_INVERSE_DENSITY = 8;
 
+  private static final long[] NO_OFFSETS = {};
+
   private final CheckedFile file;
   private final int size;
   private final int windowShift;
@@ -36,24 +41,27 @@ public final class PositionSet {
 
   private final RecordReader record = new RecordReader();
 
-  // The window that the record has, and the offset of that window in it.
+  // The loaded window: the gaps between its members, or else the offset of its bitmap in the
+  // record.
   private int loadedWindow = -1;
-  private int loadedOffset;
+  private int memberCount;
+  private @Nullable IntSequence gaps;
+  private int bitmapOffset;
 
-  /**
-   * Opens the set at {@code offset} in an index of {@code positionCount}, or the empty set for
-   * offset 0.
-   */
+  // The cursor in the gaps: the members before this index are below the end of the last range.
+  private int nextIndex;
+  private int previousMember;
+
+  /** Opens the set at {@code offset} in an index of {@code positionCount}. */
   PositionSet(CheckedFile file, long offset, int positionCount) {
     this.file = file;
-    long end = offset == 0 ? 0 : file.readPrefixedRecord(offset, record);
-    size = offset == 0 ? 0 : record.readVarInt();
+    long end = file.readPrefixedRecord(offset, record);
+    size = record.readVarInt();
     windowShift = computeWindowShift(size, positionCount);
     int windowCount = countWindows(positionCount, windowShift);
-    windowOffsets = new long[windowCount == 1 ? 0 : windowCount + 1];
+    windowOffsets = windowCount == 1 ? NO_OFFSETS : new long[windowCount + 1];
     if (windowCount == 1) {
-      loadedWindow = 0;
-      loadedOffset = record.getOffset();
+      parseWindow(0);
       return;
     }
     windowOffsets[0] = end;
@@ -61,6 +69,23 @@ public final class PositionSet {
       windowOffsets[window + 1] =
           windowOffsets[window] + record.readVarInt() + CheckedFile.CHECKSUM_BYTES;
     }
+  }
+
+  /**
+   * Creates the set whose first member and later gaps are the first {@code size} of {@code gaps}.
+   */
+  PositionSet(CheckedFile file, int[] gaps, int size) {
+    this.file = file;
+    this.size = size;
+    this.windowShift = Integer.SIZE - 1;
+    this.windowOffsets = NO_OFFSETS;
+    this.loadedWindow = 0;
+    this.memberCount = size;
+    this.gaps = IntSequence.wrap(gaps);
+  }
+
+  static PositionSet createEmpty(CheckedFile file) {
+    return new PositionSet(file, IntArrays.EMPTY_ARRAY, 0);
   }
 
   /** Writes sets. Not thread-safe. */
@@ -131,57 +156,78 @@ public final class PositionSet {
     return size;
   }
 
+  /** Returns the binary logarithm of the length of a window, which is read and verified whole. */
+  public int getWindowShift() {
+    return windowShift;
+  }
+
   /**
    * Writes to {@code words} the bitmap of the positions from {@code start}, a multiple of 64, to
-   * {@code end - 1}. Later bits of the last word are arbitrary.
+   * {@code end - 1}. Later bits of the last word are arbitrary. Ascending ranges decode each member
+   * once.
    */
   public void fillWords(int start, int end, long[] words) {
     int wordCount = DocumentSet.countWords(end - start);
     Arrays.fill(words, 0, wordCount, 0);
-    int lastWindow = size == 0 ? -1 : (end - 1) >>> windowShift;
-    for (int window = start >>> windowShift; window <= lastWindow; window++) {
-      loadWindow(window);
-      int count = record.readVarInt();
-      int bitWidth = record.readByte();
-      int offset = (window << windowShift) - start;
-      if (bitWidth == BITMAP_MARKER) {
-        copyBitmap(offset / Long.SIZE, words, wordCount);
+    for (int window = start >>> windowShift; window <= (end - 1) >>> windowShift; window++) {
+      if (window != loadedWindow) {
+        loadWindow(window);
+      }
+      if (gaps == null) {
+        copyBitmap(((window << windowShift) - start) / Long.SIZE, words, wordCount);
       } else {
-        setBits(record.readPacked(count, bitWidth), count, offset, words, wordCount);
+        setBits(gaps, start, end, words);
       }
     }
   }
 
   private void loadWindow(int window) {
-    if (window != loadedWindow) {
-      int length =
-          (int) (windowOffsets[window + 1] - windowOffsets[window]) - CheckedFile.CHECKSUM_BYTES;
-      file.copyRecord(windowOffsets[window], length, record);
-      loadedWindow = window;
-    }
-    record.seekOffset(loadedOffset);
+    int length =
+        (int) (windowOffsets[window + 1] - windowOffsets[window]) - CheckedFile.CHECKSUM_BYTES;
+    loadedWindow = -1;
+    file.copyRecord(windowOffsets[window], length, record);
+    parseWindow(window);
+  }
+
+  private void parseWindow(int window) {
+    loadedWindow = window;
+    memberCount = record.readVarInt();
+    int bitWidth = record.readByte();
+    bitmapOffset = record.getOffset();
+    gaps = bitWidth == BITMAP_MARKER ? null : record.readPacked(memberCount, bitWidth);
+    rewindCursor();
+  }
+
+  private void rewindCursor() {
+    nextIndex = 0;
+    previousMember = loadedWindow << windowShift;
   }
 
   private void copyBitmap(int firstWord, long[] words, int wordCount) {
-    for (int index = firstWord; index < wordCount && record.hasRemaining(); index++) {
-      long word = record.readLong();
-      if (index >= 0) {
-        words[index] = word;
-      }
+    record.seekOffset(bitmapOffset + Math.max(0, -firstWord) * Long.BYTES);
+    for (int index = Math.max(0, firstWord); index < wordCount && record.hasRemaining(); index++) {
+      words[index] = record.readLong();
     }
   }
 
-  private static void setBits(
-      PackedInts gaps, int count, int firstOffset, long[] words, int wordCount) {
-    for (int i = 0, offset = firstOffset; i < count; i++) {
-      offset += gaps.get(i);
-      if (offset >> 6 >= wordCount) {
-        return;
+  private void setBits(IntSequence windowGaps, int start, int end, long[] words) {
+    if (previousMember >= start) {
+      rewindCursor();
+    }
+    int index = nextIndex;
+    int member = previousMember;
+    for (; index < memberCount; index++) {
+      int next = member + windowGaps.get(index);
+      if (next >= end) {
+        break;
       }
-      if (offset >= 0) {
-        words[offset >> 6] |= 1L << offset;
+      member = next;
+      if (member >= start) {
+        words[(member - start) >>> 6] |= 1L << member;
       }
     }
+    nextIndex = index;
+    previousMember = member;
   }
 
   private static int computeWindowShift(int size, int positionCount) {

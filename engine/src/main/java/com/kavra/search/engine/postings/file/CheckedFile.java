@@ -1,5 +1,6 @@
 package com.kavra.search.engine.postings.file;
 
+import com.google.common.collect.AbstractIterator;
 import com.kavra.search.engine.io.DamageRecorder;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.io.FileFormat;
@@ -10,12 +11,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.util.function.Consumer;
+import java.util.Iterator;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A mapped file that {@link CheckedOutput} wrote. A read copies a unit to the heap and verifies the
@@ -132,14 +134,25 @@ public record CheckedFile(
     return damageRecorder.recordDamage(name, "the data at offset " + offset + " fails its check");
   }
 
-  /** Passes each record of {@link CheckedOutput#writeTrailer} to {@code visitor}. */
-  public void visitTrailer(Consumer<RecordReader> visitor) {
+  /**
+   * Returns the records of {@link CheckedOutput#writeTrailer}. Each is valid until the iterator's
+   * next call.
+   */
+  public Iterator<RecordReader> openTrailer() {
     long pointerOffset = bytes.byteSize() - CodecUtil.footerLength() - CHECKSUM_BYTES - Long.BYTES;
-    RecordReader record = new RecordReader();
-    for (long offset = readRecord(pointerOffset, Long.BYTES).readLong(); offset < pointerOffset; ) {
-      offset = readPrefixedRecord(offset, record);
-      visitor.accept(record);
-    }
+    return new AbstractIterator<>() {
+      private final RecordReader record = new RecordReader();
+      private long offset = readRecord(pointerOffset, Long.BYTES).readLong();
+
+      @Override
+      protected @Nullable RecordReader computeNext() {
+        if (offset >= pointerOffset) {
+          return endOfData();
+        }
+        offset = readPrefixedRecord(offset, record);
+        return record;
+      }
+    };
   }
 
   /** Maps the pages of this file if it is entirely in the page cache. */

@@ -149,7 +149,7 @@ public final class ExportWriter implements SnapshotWriter {
           requireNonNull(selection),
           dictionary,
           context.settings().getSourceFileLimits(),
-          /* writesCooccurrences= */ false,
+          /* cooccurrenceBudget= */ null,
           runner);
     }
   }

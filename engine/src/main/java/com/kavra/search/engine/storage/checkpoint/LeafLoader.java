@@ -138,7 +138,7 @@ final class LeafLoader {
                 selection,
                 sharedDictionary,
                 context.settings().getSourceFileLimits(),
-                /* writesCooccurrences= */ false,
+                /* cooccurrenceBudget= */ null,
                 runner)
             .getFirst();
     return Optional.of(

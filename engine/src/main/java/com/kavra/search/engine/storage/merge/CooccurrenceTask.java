@@ -9,6 +9,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
@@ -16,26 +17,47 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the co-occurrence file to a segment that lacks it, or removes it from one that has it. The
- * new segment has hard links to all other files. Documents keep their numbers, so both leaves share
- * their columns, and concurrent writes need no copy.
+ * Adds co-occurrence files to a segment, or removes some. The new segment has hard links to all
+ * other files. Documents keep their numbers, so both leaves share their columns, and concurrent
+ * writes need no copy.
  */
 final class CooccurrenceTask extends SegmentTask {
   /**
    * What is decided before the task starts.
    *
+   * @param retainedBytes the limit of the existing files that the segment keeps
+   * @param allowance null if the task writes no file
+   * @param triedBytes the result's {@link OpenLeaf#getTriedCooccurrenceBytes}
    * @param cost what it reserves of the node's budget
    */
-  record Plan(OpenLeaf input, Cost cost) {}
+  record Plan(
+      OpenLeaf input,
+      long retainedBytes,
+      @Nullable CooccurrenceAllowance allowance,
+      long triedBytes,
+      Cost cost) {
+    static Plan createShrinking(OpenLeaf input, long retainedBytes) {
+      return new Plan(input, retainedBytes, /* allowance= */ null, retainedBytes, Cost.NONE);
+    }
 
+    /** Frees space for a rewrite of {@code input}, before which no task adds a file again. */
+    static Plan createRemoval(OpenLeaf input, long retainedBytes) {
+      return new Plan(input, retainedBytes, /* allowance= */ null, Long.MAX_VALUE, Cost.NONE);
+    }
+  }
+
+  private final Plan plan;
+  private final Mapping mapping;
   private final OpenLeaf input;
   private final Segment inputSegment;
   private final DocumentClusterer clusterer;
   private @Nullable OpenLeaf output;
 
-  CooccurrenceTask(EngineContext context, OpenLeaf input, DocumentClusterer clusterer) {
-    super(context, List.of(input));
-    this.input = input;
+  CooccurrenceTask(EngineContext context, Plan plan, DocumentClusterer clusterer, Mapping mapping) {
+    super(context, List.of(plan.input));
+    this.plan = plan;
+    this.mapping = mapping;
+    this.input = plan.input;
     this.inputSegment = (Segment) input.getContent();
     this.clusterer = clusterer;
   }
@@ -46,7 +68,8 @@ final class CooccurrenceTask extends SegmentTask {
         SegmentLinker.linkSegment(
             context.workingDirectory(),
             inputSegment,
-            /* writesCooccurrences= */ !inputSegment.hasCooccurrences(),
+            plan.retainedBytes,
+            plan.allowance == null ? null : plan.allowance.createBudget(inputLeaves, mapping),
             createRunner(pacers));
     output = new OpenLeaf(segment, input.getColumns(), IntSet.of(), context.closeExecutor());
     clusterer.recordSameOrder(inputSegment, segment);
@@ -58,9 +81,7 @@ final class CooccurrenceTask extends SegmentTask {
   void install(LeafSet leaves) {
     OpenLeaf leaf = requireNonNull(output);
     leaf.copyStateFrom(input);
-    if (inputSegment.hasCooccurrences()) {
-      leaf.markCooccurrencesRemoved();
-    }
+    leaf.setTriedCooccurrenceBytes(plan.triedBytes);
     leaf.retain();
     leaves.add(leaf);
     input.finishMerge();

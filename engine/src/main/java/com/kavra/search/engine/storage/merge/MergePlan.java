@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param dictionary the one to use, unless the inputs can train a better one
  * @param buildsColumnIndexes whether the task builds the column indexes that searches use on its
  *     inputs. Otherwise searches build them, after the inputs are freed.
+ * @param cooccurrences null if the task writes no co-occurrence file
  */
 record MergePlan(
     List<OpenLeaf> inputs,
@@ -22,4 +23,4 @@ record MergePlan(
     @Nullable SourceDictionary dictionary,
     SourceFileLimits sourceLimits,
     boolean buildsColumnIndexes,
-    boolean writesCooccurrences) {}
+    @Nullable CooccurrenceAllowance cooccurrences) {}

@@ -10,9 +10,9 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
-import com.kavra.search.model.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,26 +33,29 @@ final class MergePlanner {
   /** The share of the node's column limit from which merges remove dead documents early. */
   private static final double RECLAIMING_COLUMN_SHARE = 0.9;
 
-  /**
-   * The least size of a segment with co-occurrence indexes, relative to that of one that is
-   * clustered.
-   */
-  private static final long COOCCURRENCE_SCALE = 10;
+  /** A merge that would keep less of its inputs' co-occurrence bytes slows searches. */
+  private static final double MIN_KEPT_COOCCURRENCE_SHARE = 0.75;
 
   private final EngineContext context;
   private final LeafSet leaves;
   private final FreeDiskMonitor disk;
   private final SpaceReclaimer reclaimer;
+  private final CooccurrencePlanner cooccurrences;
   private final MergeBudget budget;
   private final MergePolicy policy;
   private final SourceFileLimits sourceLimits;
 
   MergePlanner(
-      EngineContext context, LeafSet leaves, FreeDiskMonitor disk, SpaceReclaimer reclaimer) {
+      EngineContext context,
+      LeafSet leaves,
+      FreeDiskMonitor disk,
+      SpaceReclaimer reclaimer,
+      CooccurrencePlanner cooccurrences) {
     this.context = context;
     this.leaves = leaves;
     this.disk = disk;
     this.reclaimer = reclaimer;
+    this.cooccurrences = cooccurrences;
     this.budget = context.memory().getMergeBudget();
     this.policy = new MergePolicy(context.settings());
     this.sourceLimits = context.settings().getSourceFileLimits();
@@ -67,7 +70,7 @@ final class MergePlanner {
         findSharedDictionary(),
         sourceLimits,
         /* buildsColumnIndexes= */ true,
-        /* writesCooccurrences= */ false);
+        /* cooccurrences= */ null);
   }
 
   /** Returns a merge that is due, with its cost reserved, or null. */
@@ -87,13 +90,15 @@ final class MergePlanner {
             Math.min(fullDiskBytes, budget.getAvailable(disk.getMergeSpace()).diskBytes()));
     boolean buildsColumnIndexes = hasRoomForIndexes(inputs, minimum);
 
-    long cooccurrenceBytes = estimateCooccurrenceBytes(inputs, workload);
+    long documentCount = merge.stream().mapToLong(Candidate::currentCount).sum();
+    CooccurrenceAllowance allowance = planCooccurrences(inputs, fullDiskBytes, workload);
+    Cost indexCost = allowance == null ? Cost.NONE : allowance.getCost(documentCount);
     Cost cost =
         new Cost(
-            diskBytes + cooccurrenceBytes,
+            diskBytes + indexCost.diskBytes(),
             Math.max(
                 minimum.heapBytes() + (buildsColumnIndexes ? sumIndexBytes(inputs) : 0),
-                cooccurrenceBytes > 0 ? estimateCooccurrenceHeapBytes(inputs) : 0));
+                documentCount * BASE_HEAP_BYTES_PER_DOCUMENT + indexCost.heapBytes()));
     if (!budget.tryReserve(cost, isRewrite, space)) {
       return null;
     }
@@ -110,15 +115,16 @@ final class MergePlanner {
             : findSharedDictionary(),
         limitsCopies ? sourceLimits.withMaxCopiedBytes(diskBytes - requiredBytes) : sourceLimits,
         buildsColumnIndexes,
-        /* writesCooccurrences= */ cooccurrenceBytes > 0);
+        allowance);
   }
 
   /**
-   * Returns an addition or removal of a co-occurrence file, with its cost reserved, or null. Called
+   * Returns an addition or removal of co-occurrence files, with its cost reserved, or null. Called
    * after {@link #reserveMerge} has returned null.
    */
   CooccurrenceTask.@Nullable Plan reserveCooccurrenceTask(Workload workload) {
     return findCooccurrenceRemoval(workload)
+        .or(cooccurrences::findShrinking)
         .or(() -> findCooccurrenceAddition(workload))
         .filter(
             plan -> budget.tryReserve(plan.cost(), /* isRewrite= */ false, disk.getMergeSpace()))
@@ -135,12 +141,10 @@ final class MergePlanner {
     long diskBytes =
         leaves.getLeaves().stream()
             .filter(leaf -> !leaf.isBuffered())
-            .mapToLong(
-                leaf ->
-                    getSegment(leaf).getDiskBytes()
-                        + getSegment(leaf).estimateCooccurrenceBytes(leaf.getCurrentCount()))
+            .mapToLong(leaf -> getSegment(leaf).getDiskBytes())
             .sum();
     return diskBytes > budget.getAvailable(disk.getMergeSpace()).diskBytes()
+        || cooccurrences.dependsOnFreeSpace()
         || !listReclaimable().isEmpty();
   }
 
@@ -223,35 +227,34 @@ final class MergePlanner {
         segment.getDictionary(),
         step.applyLimits(sourceLimits),
         buildsColumnIndexes,
-        /* writesCooccurrences= */ false);
+        /* cooccurrences= */ null);
   }
 
-  /** Finds the largest segment that lacks its co-occurrence file, and has room for it. */
+  /** Finds the largest segment that lacks co-occurrence indexes, and has room for more. */
   private Optional<CooccurrenceTask.Plan> findCooccurrenceAddition(Workload workload) {
-    // The next rewrite of a wasteful or partly reclaimed segment would discard the file.
-    return listCandidates().stream()
-        .filter(candidate -> needsCooccurrences(candidate.currentCount(), workload))
-        .filter(candidate -> !isWasteful(candidate) && budget.getReclaimingBytes() == 0)
-        .map(Candidate::segment)
-        .filter(leaf -> !getSegment(leaf).hasCooccurrences() && !leaf.areCooccurrencesRemoved())
-        .map(leaf -> new CooccurrenceTask.Plan(leaf, estimateAdditionCost(getSegment(leaf))))
-        .filter(plan -> plan.cost().diskBytes() > 0)
-        .filter(plan -> plan.cost().fits(budget.getAvailable(disk.getMergeSpace())))
-        .findFirst();
+    // The next rewrite of a wasteful or partly reclaimed segment would discard the files.
+    return workload != Workload.SERVING
+            || !cooccurrences.dependsOnFreeSpace()
+            || budget.getReclaimingBytes() > 0
+        ? Optional.empty()
+        : listCandidates().stream()
+            .filter(candidate -> !isWasteful(candidate))
+            .flatMap(candidate -> Stream.ofNullable(cooccurrences.findGrowth(candidate.segment())))
+            .findFirst();
   }
 
   /**
    * Finds a segment whose dead documents can be removed only in the space of its co-occurrence
-   * file.
+   * files.
    */
   private Optional<CooccurrenceTask.Plan> findCooccurrenceRemoval(Workload workload) {
     return budget.getMergeCount() > 0
         ? Optional.empty()
         : listCandidates().stream()
-            .filter(candidate -> getSegment(candidate.segment()).hasCooccurrences())
+            .filter(candidate -> getSegment(candidate.segment()).getCooccurrenceBytes() > 0)
             .filter(candidate -> isRewriteDueWithoutCooccurrences(candidate, workload))
             .findFirst()
-            .map(candidate -> new CooccurrenceTask.Plan(candidate.segment(), Cost.NONE));
+            .map(candidate -> CooccurrenceTask.Plan.createRemoval(candidate.segment(), 0));
   }
 
   private boolean isRewriteDueWithoutCooccurrences(
@@ -270,50 +273,14 @@ final class MergePlanner {
     return candidate.deadShare() > context.settings().maxDeadShare();
   }
 
-  private boolean needsCooccurrences(long documentCount, Workload workload) {
-    return workload == Workload.SERVING
-        && context.getFeatureVersion().isAtLeast(FeatureVersion.V4)
-        && documentCount >= COOCCURRENCE_SCALE * context.settings().minClusteredDocumentCount();
-  }
-
-  /** The file also lists the dead documents of {@code segment}. */
-  private static Cost estimateAdditionCost(Segment segment) {
-    int documentCount = segment.getDocumentCount();
-    return new Cost(
-        segment.estimateCooccurrenceBytes(documentCount),
-        (long) documentCount
-            * (SegmentTask.STEP_HEAP_BYTES_PER_DOCUMENT
-                + segment.estimateCooccurrenceHeapBytesPerDocument()));
-  }
-
-  /**
-   * Returns the size of the co-occurrence file of a merge of {@code inputs}, or 0 if it gets none.
-   */
-  private long estimateCooccurrenceBytes(List<OpenLeaf> inputs, Workload workload) {
-    long otherBytes = inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
+  /** Returns what a merge of {@code inputs} may write beside {@code requiredDiskBytes}, or null. */
+  private @Nullable CooccurrenceAllowance planCooccurrences(
+      List<OpenLeaf> inputs, long requiredDiskBytes, Workload workload) {
     long documentCount = inputs.stream().mapToLong(OpenLeaf::getCurrentCount).sum();
-    long byteCount =
-        inputs.stream()
-            .mapToLong(
-                input -> getSegment(input).estimateCooccurrenceBytes(input.getCurrentCount()))
-            .sum();
-    boolean isWritten =
-        needsCooccurrences(documentCount, workload)
-            && new Cost(otherBytes + byteCount, estimateCooccurrenceHeapBytes(inputs))
-                .fits(budget.getAvailable(disk.getMergeSpace()));
-    return isWritten ? byteCount : 0;
-  }
-
-  /** Returns the heap of a merge of {@code inputs} while it writes a co-occurrence file. */
-  private static long estimateCooccurrenceHeapBytes(List<OpenLeaf> inputs) {
-    return inputs.stream()
-        .mapToLong(
-            input ->
-                (long) input.getCurrentCount()
-                    * (BASE_HEAP_BYTES_PER_DOCUMENT
-                        + SegmentTask.STEP_HEAP_BYTES_PER_DOCUMENT
-                        + getSegment(input).estimateCooccurrenceHeapBytesPerDocument()))
-        .sum();
+    return cooccurrences.planMerge(
+        inputs,
+        new Cost(requiredDiskBytes, documentCount * BASE_HEAP_BYTES_PER_DOCUMENT),
+        workload);
   }
 
   private boolean hasRoomForIndexes(List<OpenLeaf> inputs, Cost cost) {
@@ -361,11 +328,12 @@ final class MergePlanner {
 
   /**
    * Returns the searches of {@code leaf} that count toward its {@link Candidate#mergeCost}. The
-   * others repay its co-occurrence file. None counts if a merge would lose that file, and so slow
-   * searches.
+   * others repay its co-occurrence files. None counts if a merge would lose much of those, and so
+   * slow searches.
    */
   private long countRepayingSearches(OpenLeaf leaf) {
-    if (!getSegment(leaf).hasCooccurrences()) {
+    long oldBytes = getSegment(leaf).getCooccurrenceBytes();
+    if (oldBytes == 0) {
       return leaf.getSearchCount();
     }
     List<OpenLeaf> inputs =
@@ -373,11 +341,15 @@ final class MergePlanner {
             .filter(
                 input -> !input.isBuffered() && input.getCurrentCount() <= leaf.getCurrentCount())
             .toList();
-    double cooccurrenceBytes = (double) estimateCooccurrenceBytes(inputs, Workload.SERVING);
-    double otherBytes = (double) inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
-    return cooccurrenceBytes == 0
+    long otherBytes = inputs.stream().mapToLong(this::estimateFullDiskBytes).sum();
+    CooccurrenceAllowance allowance = planCooccurrences(inputs, otherBytes, Workload.SERVING);
+    return allowance == null
+            || (double) allowance.diskBytes() < MIN_KEPT_COOCCURRENCE_SHARE * (double) oldBytes
         ? 0
-        : (long) ((double) leaf.getSearchCount() * otherBytes / (otherBytes + cooccurrenceBytes));
+        : (long)
+            ((double) leaf.getSearchCount()
+                * (double) otherBytes
+                / (double) (otherBytes + oldBytes));
   }
 
   /** Returns what a merge writes for {@code leaf} if the disk has room for all source copies. */

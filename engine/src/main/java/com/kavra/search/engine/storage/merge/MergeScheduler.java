@@ -75,6 +75,7 @@ public final class MergeScheduler {
   private final WriterActivity writerActivity =
       new WriterActivity(System::nanoTime, LockSupport::parkNanos);
   private final FreeDiskMonitor disk;
+  private final CooccurrencePlanner cooccurrences;
   private final MergePlanner planner;
   private final SpaceReclaimer reclaimer;
   private final Runnable installListener;
@@ -102,7 +103,8 @@ public final class MergeScheduler {
     this.workloadDetector = new WorkloadDetector(isEmpty);
     this.disk = new FreeDiskMonitor(context, leaves);
     this.reclaimer = new SpaceReclaimer(mergeBudget);
-    this.planner = new MergePlanner(context, leaves, disk, reclaimer);
+    this.cooccurrences = new CooccurrencePlanner(context, leaves, disk);
+    this.planner = new MergePlanner(context, leaves, disk, reclaimer, cooccurrences);
     this.installListener = installListener;
   }
 
@@ -112,6 +114,7 @@ public final class MergeScheduler {
       return;
     }
     isRetryPending = false;
+    cooccurrences.updateTotals();
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
     isFlushUrgent =
         countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
@@ -139,6 +142,7 @@ public final class MergeScheduler {
       }
     }
     reclaimer.endStep();
+    cooccurrences.updateTotals();
     account.close();
   }
 
@@ -153,6 +157,7 @@ public final class MergeScheduler {
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
     reclaimer.recordSample();
+    cooccurrences.recordSample(nowNanos);
     long searchCount = context.searchCounter().sumThenReset();
     leaves.getLeaves().forEach(leaf -> leaf.addSearches(searchCount));
     // Other replicas and downloads fill the disk too, so the next merge needs a recent figure.
@@ -248,17 +253,16 @@ public final class MergeScheduler {
   private boolean tryStartCooccurrenceTask() {
     CooccurrenceTask.Plan plan = planner.reserveCooccurrenceTask(workloadDetector.getWorkload());
     if (plan != null) {
-      startTask(new CooccurrenceTask(context, plan.input(), clusterer), plan.cost());
+      if (plan.allowance() == null) {
+        cooccurrences.recordRemoval();
+      }
+      startTask(new CooccurrenceTask(context, plan, clusterer, mappingSupplier.get()), plan.cost());
     }
     return plan != null;
   }
 
   private void startMergeTask(MergePlan plan) {
-    Mapping mapping = mappingSupplier.get();
-    startTask(
-        new MergeTask(
-            context, plan, (contents, runner) -> clusterer.createOrder(contents, mapping, runner)),
-        plan.reservedCost());
+    startTask(new MergeTask(context, plan, clusterer, mappingSupplier.get()), plan.reservedCost());
   }
 
   private void startTask(SegmentTask task, Cost reservedCost) {

@@ -3,8 +3,8 @@ package com.kavra.search.engine.storage.merge;
 import static com.kavra.search.engine.column.VersionedArray.LATEST;
 
 import com.kavra.search.engine.clustering.ClusteredOrder;
+import com.kavra.search.engine.clustering.DocumentClusterer;
 import com.kavra.search.engine.column.LeafColumns;
-import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
@@ -17,6 +17,7 @@ import com.kavra.search.engine.storage.state.EngineContext;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -33,20 +34,17 @@ final class MergeTask extends SegmentTask {
   private static final int MAX_CATCH_UP_ROUNDS = 8;
   private static final int MAX_CHANGES_FOR_WRITER = 1_000;
 
-  /** Creates the new order of the documents of {@code leaves}. */
-  interface OrderFactory {
-    DocumentOrder createOrder(List<LeafContent> leaves, StepRunner runner);
-  }
-
   private record Output(OpenLeaf leaf, DocumentSelection selection) {}
 
-  private final OrderFactory orderFactory;
+  private final DocumentClusterer clusterer;
+  private final Mapping mapping;
   private final MergePlan plan;
   private @Nullable Output output;
 
-  MergeTask(EngineContext context, MergePlan plan, OrderFactory orderFactory) {
+  MergeTask(EngineContext context, MergePlan plan, DocumentClusterer clusterer, Mapping mapping) {
     super(context, plan.inputs());
-    this.orderFactory = orderFactory;
+    this.clusterer = clusterer;
+    this.mapping = mapping;
     this.plan = plan;
   }
 
@@ -55,8 +53,8 @@ final class MergeTask extends SegmentTask {
     StepRunner runner = createRunner(pacers);
     DocumentOrder order =
         plan.isClustered()
-            ? orderFactory.createOrder(
-                inputLeaves.stream().map(OpenLeaf::getContent).toList(), runner)
+            ? clusterer.createOrder(
+                inputLeaves.stream().map(OpenLeaf::getContent).toList(), mapping, runner)
             : DocumentOrder.CONCATENATED;
     DocumentSelection selection =
         new DocumentSelection(
@@ -69,6 +67,7 @@ final class MergeTask extends SegmentTask {
     if (selected.getDocumentCount() == 0) {
       return;
     }
+    CooccurrenceAllowance cooccurrences = plan.cooccurrences();
     Segment segment =
         SegmentWriter.write(
                 context.workingDirectory(),
@@ -76,7 +75,7 @@ final class MergeTask extends SegmentTask {
                 selection,
                 plan.dictionary(),
                 plan.sourceLimits(),
-                plan.writesCooccurrences(),
+                cooccurrences == null ? null : cooccurrences.createBudget(inputLeaves, mapping),
                 runner)
             .getFirst();
     if (order instanceof ClusteredOrder clustered) {
@@ -120,6 +119,8 @@ final class MergeTask extends SegmentTask {
           leaf.forgetPartition(ordinal);
         }
       }
+      CooccurrenceAllowance cooccurrences = plan.cooccurrences();
+      leaf.setTriedCooccurrenceBytes(cooccurrences == null ? 0 : cooccurrences.diskBytes());
       leaf.retain();
       leaves.add(leaf);
     }

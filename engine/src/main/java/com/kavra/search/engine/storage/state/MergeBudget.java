@@ -72,6 +72,9 @@ public final class MergeBudget {
   private final AtomicLong reclaimingBytes = new AtomicLong();
   private final AtomicLong diskSpaceRequestCount = new AtomicLong();
 
+  private final AtomicLong usedCooccurrenceBytes = new AtomicLong();
+  private final AtomicLong fullCooccurrenceBytes = new AtomicLong();
+
   private volatile LongSupplier incomingBytesSupplier = () -> 0;
 
   /** Changed only under the lock of this object. */
@@ -145,9 +148,34 @@ public final class MergeBudget {
     return reserved.heapBytes <= heapLimitSupplier.getAsLong() / SMALL_MERGE_DIVISOR;
   }
 
+  /** Adds to the size that the node's co-occurrence files have, and would have with no limit. */
+  public void addCooccurrenceBytes(long usedBytes, long fullBytes) {
+    usedCooccurrenceBytes.addAndGet(usedBytes);
+    fullCooccurrenceBytes.addAndGet(fullBytes);
+  }
+
+  /**
+   * Returns the share of their full size, at least {@code minFullBytes}, that the node's
+   * co-occurrence files may have.
+   */
+  public double computeCooccurrenceShare(long minFullBytes, FreeDisk disk) {
+    long limitBytes =
+        computeAvailableDiskBytes(
+            disk.addBytes(usedCooccurrenceBytes.get()), /* reservedBytes= */ 0);
+    long fullBytes = Math.max(minFullBytes, fullCooccurrenceBytes.get());
+    return limitBytes >= fullBytes ? 1 : (double) limitBytes / (double) fullBytes;
+  }
+
   /** Returns what one more merge may take. It never makes the node refuse writes. */
   public synchronized Cost getAvailable(FreeDisk disk) {
-    long unreservedBytes = disk.usableBytes - reserved.diskBytes;
+    long heapLimitBytes = heapLimitSupplier.getAsLong();
+    return new Cost(
+        computeAvailableDiskBytes(disk, reserved.diskBytes),
+        Math.max(heapLimitBytes - reserved.heapBytes, heapLimitBytes / SMALL_MERGE_DIVISOR));
+  }
+
+  private static long computeAvailableDiskBytes(FreeDisk disk, long reservedBytes) {
+    long unreservedBytes = disk.usableBytes - reservedBytes;
     long headroomBytes =
         Math.min(
             unreservedBytes / 2, Math.max(MIN_HEADROOM_BYTES, unreservedBytes / HEADROOM_DIVISOR));
@@ -157,11 +185,8 @@ public final class MergeBudget {
     long maxDiskBytes =
         disk.spareBytes < 0
             ? diskBytes
-            : Math.max(disk.spareBytes - reserved.diskBytes, disk.spareBytes / SMALL_MERGE_DIVISOR);
-    long heapLimitBytes = heapLimitSupplier.getAsLong();
-    return new Cost(
-        Math.min(diskBytes, maxDiskBytes),
-        Math.max(heapLimitBytes - reserved.heapBytes, heapLimitBytes / SMALL_MERGE_DIVISOR));
+            : Math.max(disk.spareBytes - reservedBytes, disk.spareBytes / SMALL_MERGE_DIVISOR);
+    return Math.min(diskBytes, maxDiskBytes);
   }
 
   /**

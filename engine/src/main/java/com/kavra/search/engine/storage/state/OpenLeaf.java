@@ -69,7 +69,7 @@ public final class OpenLeaf {
   /** Initially true, because the files of a loaded segment do not show why a document is dead. */
   private boolean mayHoldDroppedPartition = true;
 
-  private boolean areCooccurrencesRemoved;
+  private long triedCooccurrenceBytes;
 
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
@@ -134,7 +134,7 @@ public final class OpenLeaf {
     verifiedNanos = predecessor.verifiedNanos;
     isVerificationRequested = predecessor.isVerificationRequested;
     mayHoldDroppedPartition = predecessor.mayHoldDroppedPartition;
-    areCooccurrencesRemoved = predecessor.areCooccurrencesRemoved;
+    triedCooccurrenceBytes = predecessor.triedCooccurrenceBytes;
   }
 
   public LeafContent getContent() {
@@ -266,13 +266,13 @@ public final class OpenLeaf {
     this.mayHoldDroppedPartition = mayHoldDroppedPartition;
   }
 
-  /** Returns whether the co-occurrence file was removed to free disk space for a rewrite. */
-  public boolean areCooccurrencesRemoved() {
-    return areCooccurrencesRemoved;
+  /** Returns the limit under which a task last wrote or removed co-occurrence files, or 0. */
+  public long getTriedCooccurrenceBytes() {
+    return triedCooccurrenceBytes;
   }
 
-  public void markCooccurrencesRemoved() {
-    areCooccurrencesRemoved = true;
+  public void setTriedCooccurrenceBytes(long byteCount) {
+    triedCooccurrenceBytes = byteCount;
   }
 
   /** Returns the searches of the engine since it has had this leaf, as of the last sample. */

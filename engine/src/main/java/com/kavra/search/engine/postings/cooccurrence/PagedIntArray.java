@@ -2,17 +2,17 @@ package com.kavra.search.engine.postings.cooccurrence;
 
 import java.util.Arrays;
 
-/** A char array of any length. */
-final class PagedChars {
+/** An int array of any length. */
+final class PagedIntArray {
   /** A page and its header fill whole regions of G1, which therefore never copies it. */
-  private static final int PAGE_LENGTH = (1 << 24) - 32;
+  private static final int PAGE_LENGTH = (1 << 23) - 16;
 
-  private final char[][] pages;
+  private final int[][] pages;
 
-  PagedChars(long length) {
-    this.pages = new char[(int) Math.ceilDiv(length, PAGE_LENGTH)][];
+  PagedIntArray(long length) {
+    this.pages = new int[(int) Math.ceilDiv(length, PAGE_LENGTH)][];
     Arrays.setAll(
-        pages, page -> new char[(int) Math.min(PAGE_LENGTH, length - (long) page * PAGE_LENGTH)]);
+        pages, page -> new int[(int) Math.min(PAGE_LENGTH, length - (long) page * PAGE_LENGTH)]);
   }
 
   int get(long index) {
@@ -23,7 +23,7 @@ final class PagedChars {
    * Copies {@code count} elements from {@code index}, at most a page, to {@code target} at {@code
    * offset}.
    */
-  void copyTo(long index, int count, char[] target, int offset) {
+  void copyTo(long index, int count, int[] target, int offset) {
     int page = (int) (index / PAGE_LENGTH);
     int start = (int) (index - (long) page * PAGE_LENGTH);
     int firstCount = Math.min(count, PAGE_LENGTH - start);
@@ -34,6 +34,6 @@ final class PagedChars {
   }
 
   void set(long index, int value) {
-    pages[(int) (index / PAGE_LENGTH)][(int) (index % PAGE_LENGTH)] = (char) value;
+    pages[(int) (index / PAGE_LENGTH)][(int) (index % PAGE_LENGTH)] = value;
   }
 }
