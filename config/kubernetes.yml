@@ -52,6 +52,10 @@ spec:
   replicas: 3
   # No node is ready without a majority, so pods must not wait for each other to start.
   podManagementPolicy: Parallel
+  # With Parallel, a RollingUpdate deletes a pod while another is unready, whatever the
+  # PodDisruptionBudget says. bin/kubernetes-rollout replaces the pods within that budget.
+  # The null lets `kubectl apply` change an existing StatefulSet that has the default strategy.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   minReadySeconds: 10
   selector:
     matchLabels: {app: kavra}
