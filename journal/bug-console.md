@@ -13,6 +13,12 @@ Found by an independent tester (a model), in Chromium.
 | A search with no index requested another host. | The path began with `//`. | It shows a message. |
 | A drained and stopped node was a problem. | `HealthView` counted every silent member. | It omits drained nodes, also from `kavra_cluster_unreachable_nodes`. |
 | A failed restore was no problem. | Problems ignored snapshot jobs. | The page lists a failure for an hour. |
+| Without a majority, the header named the dead controller. | A failed poll only dimmed the panels. | It removes them, and the header says `controller unknown`. |
+| An index of 900 documents had "614 documents" while a shard was down. | The page ignored `exact_count`. | The count is unknown beside a red shard, and otherwise approximate. `kavra cluster status` qualifies it too. |
+| A deleted index's hits stayed under the next index's name. | The list changed its selection silently. | A change of the selected index, by name or UUID, removes the hits. The summary names the index. |
+| An outage gave "There is no index to search". | The list had never loaded. | It says that the list is unavailable. |
+| Moves showed "None" during a rebalancing. | The planner waits between moves, and short ones end between polls. | The page shows `rebalancing`, and counts the partitions that have changed shards. |
+| Four words failed on 300 text fields. | They are 1,200 clauses, and the limit is 1,024. | The page halves the fields until each search fits, and merges the hits by best score. The total may then be a lower bound. |
 
 ## Cost
 

@@ -36,8 +36,11 @@ record ClusterStatusPrinter(PrintStream output) {
 
   private void printIndex(JsonNode index) {
     output.printf(
-        "%nIndex %s: %s, %s%n",
-        getText(index, "name"), getText(index, "health"), formatContent(index));
+        "%nIndex %s: %s, %s%s%n",
+        getText(index, "name"),
+        getText(index, "health"),
+        formatContent(index),
+        index.path("exact_count").asBoolean() ? "" : " in the shards that have reported");
     for (JsonNode shard : index.path("shards")) {
       output.printf(
           "  shard %s: %s, leader %s, replicas %s, %s%n",

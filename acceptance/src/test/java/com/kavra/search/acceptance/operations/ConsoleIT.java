@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.kavra.search.acceptance.TestCluster;
 import com.kavra.search.client.RestClient;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.replication.files.DurableFiles;
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
@@ -29,6 +31,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Drives the console in headless Chromium. The tests share a cluster, which the last ones break.
@@ -61,6 +64,23 @@ final class ConsoleIT {
       };
       """;
 
+  /** Makes the cluster appear to rebalance between two moves, with an unavailable shard. */
+  private static final String EDIT_CLUSTER_SCRIPT =
+      """
+      const originalFetch = window.fetch;
+      window.fetch = async (url, options) => {
+        const response = await originalFetch(url, options);
+        if (url.pathname !== "/_kavra/cluster") return response;
+        const cluster = await response.json();
+        const [index] = cluster.indices;
+        Object.assign(cluster, { rebalancing: true, moves: [] });
+        index.exact_count = false;
+        index.shards[0].health = "red";
+        index.generations[0].shards_by_slot[0]++;
+        return Response.json(cluster);
+      };
+      """;
+
   private static TestCluster cluster;
   private static RestClient client;
   private static ChromeDriver browser;
@@ -90,6 +110,7 @@ final class ConsoleIT {
   @Test
   @Order(1)
   void searchWithoutAnIndexShowsAMessage() {
+    waitForText("summary", "3 nodes");
     submitSearch("lamp");
     waitForText("search-summary", "There is no index to search");
   }
@@ -157,6 +178,47 @@ final class ConsoleIT {
 
   @Test
   @Order(6)
+  void searchDividesTheFieldsThatExceedTheLimitOfClauses() {
+    ObjectNode document = Json.MAPPER.createObjectNode();
+    IntStream.range(0, 300).forEach(i -> document.put("field" + i, "oak"));
+    client.put("/wide/_doc/everywhere", document.toString()).requireSuccess();
+    client.put("/wide/_doc/best", "{\"field99\": \"big red desk\"}").requireSuccess();
+    waitForText("search-index", "wide");
+    browser.findElement(By.cssSelector("option[value=wide]")).click();
+    assertThat(getText("hits")).isEmpty();
+
+    submitSearch("big red oak desk");
+
+    waitForText("search-summary", "2 hits in wide");
+    assertThat(getText("hits"))
+        .containsSubsequence("best", "everywhere")
+        .containsOnlyOnce("everywhere");
+  }
+
+  @Test
+  @Order(7)
+  void deletionOfAnIndexRemovesItsHits() {
+    client.delete("/wide").requireSuccess();
+
+    waitForText("search-summary", "Index wide was deleted");
+    assertThat(getText("hits")).isEmpty();
+  }
+
+  @Test
+  @Order(8)
+  void showsRebalancingBetweenMovesAndHidesAPartialCount() {
+    waitForText("indices", "listings: 2 documents");
+    browser.executeScript(EDIT_CLUSTER_SCRIPT);
+    waitForText("summary", "rebalancing");
+    waitForText("moves", "Rebalancing: 1 partitions moved");
+    waitForText("indices", "listings: document count unknown, 1 of");
+
+    browser.navigate().refresh();
+    waitForText("indices", "listings: 2 documents");
+  }
+
+  @Test
+  @Order(9)
   void failedSearchRemovesEarlierHits() {
     submitSearch("lamp");
     waitForText("hits", MARKUP);
@@ -168,7 +230,7 @@ final class ConsoleIT {
   }
 
   @Test
-  @Order(7)
+  @Order(10)
   void failedRestoreIsAProblem() throws IOException {
     client
         .put("/_snapshot/backups", "{\"type\":\"fs\",\"settings\":{\"location\":\".\"}}")
@@ -183,7 +245,7 @@ final class ConsoleIT {
   }
 
   @Test
-  @Order(8)
+  @Order(11)
   void drainShowsProgressAndRemovingTheNodeIsNoProblem() throws IOException {
     // The drain cannot finish while the only node that could take the replicas is paused.
     cluster.getLocalCluster().start(4);
@@ -203,7 +265,7 @@ final class ConsoleIT {
   }
 
   @Test
-  @Order(9)
+  @Order(12)
   void unreachableNodeHasNoFigures() {
     await()
         .atMost(TIMEOUT)
@@ -213,7 +275,19 @@ final class ConsoleIT {
   }
 
   @Test
-  @Order(10)
+  @Order(13)
+  void outageHidesTheControllerAndClaimsNoMissingIndex() {
+    cluster.getNode(3).kill();
+
+    waitForText("summary", "controller unknown");
+    assertThat(getText("nodes") + getText("indices")).isEmpty();
+    browser.navigate().refresh();
+    submitSearch("lamp");
+    waitForText("search-summary", "The list of indices is unavailable");
+  }
+
+  @Test
+  @Order(14)
   void healthIsUnknownWhileTheServingNodeIsPausedOrKilled() throws IOException {
     cluster.sendSignal(1, "STOP");
     // The page's own timeout is 6 s.

@@ -7,6 +7,7 @@ const SEARCH_TIMEOUT_MILLIS = 30_000;
 const SNAPSHOT_FAILURE_DISPLAY_MILLIS = 3_600_000;
 const TEXT_TYPES = ["text", "search_as_you_type"];
 const FIRST_BUCKET_NANOS = 2 ** 14;
+const HIT_COUNT = 10;
 const MAX_VALUE_LENGTH = 140;
 const GOLDEN_ANGLE_DEGREES = 137.5;
 
@@ -45,7 +46,9 @@ async function fetchText(path, timeoutMillis, body) {
   const headers = { "Content-Type": "application/json" };
   const options = body ? { method: "POST", headers, body: JSON.stringify(body) } : {};
   const signal = AbortSignal.timeout(timeoutMillis);
-  const response = await fetch(new URL(path, location.origin), { ...options, signal });
+  const response = await fetch(new URL(path, location.origin), { ...options, signal }).catch((error) => {
+    throw signal.aborted ? new Error(`no answer to ${path} within ${timeoutMillis / 1000} s`) : error;
+  });
   const text = await response.text();
   if (!response.ok) throw new Error(JSON.parse(text).error.reason);
   return text;
@@ -69,12 +72,21 @@ function createGeneration(generation, indexMoves) {
   );
 }
 
+/** Without `exact_count`, the count is the sum of the shards' last reports, which a red shard lacks. */
+function formatDocumentCount(index) {
+  if (index.exact_count) return `${formatCount(index.document_count)} documents`;
+  const unavailableCount = index.shards.filter((shard) => shard.health === "red").length;
+  return unavailableCount > 0
+    ? `document count unknown, ${unavailableCount} of ${index.shards.length} shards unavailable`
+    : `about ${formatCount(index.document_count)} documents`;
+}
+
 function createIndex(index, moves) {
   const indexMoves = moves.filter((move) => move.index === index.name);
   return createElement(
     "div",
     {},
-    createElement("h3", {}, `${index.name}: ${formatCount(index.document_count)} documents`),
+    createElement("h3", {}, `${index.name}: ${formatDocumentCount(index)}`),
     ...index.generations.map((generation) => createGeneration(generation, indexMoves)),
     createTable(index.shards, {
       Shard: (shard) => colorByShard(createElement("span", { className: "shard" }, shard.id), Number(shard.id)),
@@ -82,7 +94,7 @@ function createIndex(index, moves) {
       Leader: (shard) => shard.leader ?? "none",
       Replicas: (shard) => shard.replicas.join(", "),
       Partitions: (shard) => shard.partition_count,
-      Size: (shard) => formatBytes(shard.size_bytes),
+      Size: (shard) => (shard.health === "red" ? "–" : formatBytes(shard.size_bytes)),
     }),
   );
 }
@@ -93,6 +105,10 @@ function renderUpgrade(upgrade) {
   getElement("releases").replaceChildren(
     createTable(upgrade.nodes, { Node: (node) => node.name, Release: (node) => node.release ?? "unknown" }),
   );
+}
+
+function clearElements(...ids) {
+  ids.forEach((id) => getElement(id).replaceChildren());
 }
 
 function formatNodeState(node) {
@@ -113,10 +129,31 @@ function describeReplicaChanges({ nodes, indices }) {
   return [...drains, ...copies];
 }
 
+/** The partition map from before the current rebalancing, or from when the page first saw that. */
+let rebalancingStart;
+
+const listSlotOwners = ({ indices }) =>
+  indices.flatMap((index) =>
+    index.generations.flatMap((generation) =>
+      generation.shards_by_slot.map((shardId, slot) => [`${index.uuid} ${generation.number}-${slot}`, shardId]),
+    ),
+  );
+
+/** A short move begins and ends between two polls, so progress is the change of the partition map. */
+function describeRebalancing(cluster) {
+  if (!cluster.rebalancing || !rebalancingStart) {
+    rebalancingStart = { owners: new Map(listSlotOwners(cluster)), time: new Date().toLocaleTimeString("en-GB") };
+  }
+  if (!cluster.rebalancing) return [];
+  const { owners, time } = rebalancingStart;
+  const movedCount = listSlotOwners(cluster).filter(([slot, shardId]) => (owners.get(slot) ?? shardId) !== shardId).length;
+  return [`Rebalancing: ${formatCount(movedCount)} partitions moved since ${time}, ${cluster.moves.length} moving now`];
+}
+
 function renderMoves(cluster) {
-  const replicaChanges = describeReplicaChanges(cluster).map((text) => createElement("p", {}, text));
-  getElement("moves").replaceChildren(...replicaChanges);
-  if (replicaChanges.length > 0 && cluster.moves.length === 0) return;
+  const changes = [...describeRebalancing(cluster), ...describeReplicaChanges(cluster)];
+  getElement("moves").replaceChildren(...changes.map((text) => createElement("p", {}, text)));
+  if (changes.length > 0 && cluster.moves.length === 0) return;
   getElement("moves").append(
     createTable(cluster.moves, {
       Partition: (move) => `${move.index} ${move.generation}-${move.slot}`,
@@ -130,7 +167,10 @@ function renderMoves(cluster) {
 }
 
 function renderCluster(cluster) {
-  getElement("summary").textContent = `${cluster.nodes.length} nodes, controller ${cluster.controller}`;
+  const reachableCount = cluster.nodes.filter((node) => node.reachable).length;
+  const nodeCount = (reachableCount < cluster.nodes.length ? `${reachableCount} of ` : "") + cluster.nodes.length;
+  getElement("summary").textContent =
+    `${nodeCount} nodes, controller ${cluster.controller}` + (cluster.rebalancing ? ", rebalancing" : "");
   getElement("indices").replaceChildren(...cluster.indices.map((index) => createIndex(index, cluster.moves)));
   getElement("nodes").replaceChildren(
     createTable(cluster.nodes, {
@@ -152,14 +192,29 @@ function renderCluster(cluster) {
       State: (job) => (job.failure ? createElement("span", { className: "failing" }, job.failure) : "in progress"),
     }),
   );
-  renderIndexChoices(cluster.indices.map((index) => index.name));
+  renderIndexChoices(cluster.indices);
 }
 
+/** Keeps the list of indices, whose shards may serve searches without a controller. */
+function clearCluster() {
+  getElement("summary").textContent = "controller unknown";
+  clearElements("indices", "nodes", "moves", "snapshot-jobs");
+  isIndexListCurrent = false;
+}
+
+let isIndexListCurrent = false;
+
 /** Leaves an unchanged list alone, because replacing it would close it under the user's pointer. */
-function renderIndexChoices(names) {
+function renderIndexChoices(indices) {
+  isIndexListCurrent = true;
   const select = getElement("search-index");
-  if (String([...select.options].map((option) => option.value)) !== String(names)) {
-    select.replaceChildren(...names.map((name) => new Option(name, name, false, name === select.value)));
+  if (String([...select.options].map((option) => option.id)) === String(indices.map((index) => index.uuid))) return;
+  const { id: selectedUuid, value: selectedName } = select.selectedOptions[0] ?? {};
+  select.replaceChildren(
+    ...indices.map(({ uuid, name }) => createElement("option", { id: uuid, value: name, selected: name === selectedName }, name)),
+  );
+  if (select.selectedOptions[0]?.id !== selectedUuid) {
+    discardSearch(selectedName ? `Index ${selectedName} was deleted or replaced` : "");
   }
 }
 
@@ -268,8 +323,7 @@ function renderStatistics(report, previousReport) {
 function clearStatistics() {
   renderHealth({ health: "unknown", problems: [] });
   getElement("load-heading").textContent = "Load and errors";
-  getElement("load").replaceChildren();
-  getElement("node-load").replaceChildren();
+  clearElements("load", "node-load");
 }
 
 function formatSource(source) {
@@ -279,34 +333,63 @@ function formatSource(source) {
     .join(" · ");
 }
 
-/** Returns the queries that match `text` in each text field below `mapping`. */
+/** Returns one query for each text field below `mapping`. */
 function createTextQueries(mapping, text, prefix = "") {
   return Object.entries({ ...mapping.properties, ...mapping.fields }).flatMap(([name, field]) => {
     const path = prefix + name;
     const queries = createTextQueries(field, text, `${path}.`);
     if (TEXT_TYPES.includes(field.type) && field.index !== false) queries.push({ match: { [path]: text } });
-    return field.type === "nested" && queries.length > 0
-      ? [{ nested: { path, score_mode: "max", query: { dis_max: { queries } } } }]
-      : queries;
+    return field.type === "nested" ? queries.map((query) => ({ nested: { path, score_mode: "max", query } })) : queries;
   });
+}
+
+/** Returns the responses for `queries`, which it divides until each search is within the limit of clauses. */
+async function searchInParts(indexPath, queries) {
+  try {
+    const body = { size: HIT_COUNT, query: { dis_max: { queries } } };
+    const text = await fetchText(`${indexPath}/_search`, SEARCH_TIMEOUT_MILLIS, body);
+    const { took, hits } = JSON.parse(text);
+    return [{ took, total: hits.total, hits: parseWithRawNumbers(text).hits.hits }];
+  } catch (error) {
+    if (queries.length === 1 || !error.message.includes("clauses")) throw error;
+    const middle = Math.ceil(queries.length / 2);
+    return [
+      ...(await searchInParts(indexPath, queries.slice(0, middle))),
+      ...(await searchInParts(indexPath, queries.slice(middle))),
+    ];
+  }
+}
+
+const getScore = (hit) => Number(hit._score.rawJSON);
+
+/** A document's score is that of its best field, so the best hits are among those of the parts. */
+function mergeResponses(responses) {
+  const sortedHits = responses.flatMap(({ hits }) => hits).sort((first, second) => getScore(second) - getScore(first));
+  const hits = sortedHits.filter((hit, position) => sortedHits.findIndex(({ _id }) => _id === hit._id) === position);
+  const matching = responses.filter(({ total }) => total.value > 0);
+  const isExact = matching.every(
+    ({ total, hits }) => total.relation === "eq" && (matching.length === 1 || total.value === hits.length),
+  );
+  const totalCount = Math.max(hits.length, ...matching.map(({ total }) => total.value));
+  return { hits: hits.slice(0, HIT_COUNT), total: formatCount(totalCount) + (isExact ? "" : "+") };
 }
 
 /** Returns the summary of a search and the table of its hits. */
 async function runSearch(index, text) {
-  if (!index) throw new Error("There is no index to search");
+  if (!index) {
+    throw new Error(isIndexListCurrent ? "There is no index to search" : "The list of indices is unavailable");
+  }
   const indexPath = `/${encodeURIComponent(index)}`;
-  const { mappings } = JSON.parse(await fetchText(`${indexPath}/_mapping`, SEARCH_TIMEOUT_MILLIS))[index];
-  const queries = createTextQueries(mappings, text);
-  if (text && queries.length === 0) throw new Error(`Index ${index} has no text field`);
-  const query = text ? { dis_max: { queries } } : { match_all: {} };
-  const responseText = await fetchText(`${indexPath}/_search`, SEARCH_TIMEOUT_MILLIS, { query });
-  const { took, hits } = JSON.parse(responseText);
-  const suffix = hits.total.relation === "gte" ? "+" : "";
+  const [{ mappings }] = Object.values(JSON.parse(await fetchText(`${indexPath}/_mapping`, SEARCH_TIMEOUT_MILLIS)));
+  const queries = text ? createTextQueries(mappings, text) : [{ match_all: {} }];
+  if (queries.length === 0) throw new Error(`Index ${index} has no text field`);
+  const responses = await searchInParts(indexPath, queries);
+  const { hits, total } = mergeResponses(responses);
   return {
-    summary: `${formatCount(hits.total.value)}${suffix} hits in ${took} ms`,
-    table: createTable(parseWithRawNumbers(responseText).hits.hits, {
+    summary: `${total} hits in ${index}, ${sumOver(responses, ({ took }) => took)} ms`,
+    table: createTable(hits, {
       Id: (hit) => hit._id,
-      Score: (hit) => Number(hit._score.rawJSON).toFixed(2),
+      Score: (hit) => getScore(hit).toFixed(2),
       Source: (hit) => formatSource(hit._source),
     }),
   };
@@ -319,6 +402,12 @@ function renderSearch({ summary, table = "" }) {
 
 let latestSearchNumber = 0;
 
+/** Removes the hits, and ignores the response of a running search. */
+function discardSearch(summary) {
+  latestSearchNumber++;
+  renderSearch({ summary });
+}
+
 async function submitSearch(event) {
   event.preventDefault();
   const searchNumber = ++latestSearchNumber;
@@ -330,7 +419,7 @@ async function submitSearch(event) {
 }
 
 /** Calls `render` with each answer to `path` and the one before it. A failure is shown in `errorId`, and calls `clear`. */
-async function pollForever(path, errorId, render, clear = () => {}) {
+async function pollForever(path, errorId, render, clear) {
   let previous;
   for (;;) {
     try {
@@ -347,7 +436,8 @@ async function pollForever(path, errorId, render, clear = () => {}) {
 }
 
 getElement("search-form").addEventListener("submit", submitSearch);
+getElement("search-index").addEventListener("change", () => discardSearch(""));
 // Separate loops, because only the second needs a controller.
 pollForever("/_kavra/cluster/stats", "error", renderStatistics, clearStatistics);
-pollForever("/_kavra/cluster", "map-error", renderCluster);
-pollForever("/_kavra/upgrade", "upgrade-error", renderUpgrade);
+pollForever("/_kavra/cluster", "map-error", renderCluster, clearCluster);
+pollForever("/_kavra/upgrade", "upgrade-error", renderUpgrade, () => clearElements("upgrade-summary", "releases"));
