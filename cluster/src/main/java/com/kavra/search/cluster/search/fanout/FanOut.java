@@ -60,6 +60,7 @@ final class FanOut<Q, R> {
 
   private final List<NodeReply<R>> replies = new ArrayList<>();
 
+  private final List<ReplicaWeight.AbandonedRequest> abandonedRequests = new ArrayList<>(0);
   private boolean planUnchanged = true;
 
   /** Whether any request has failed, been redirected or been abandoned. */
@@ -137,6 +138,9 @@ final class FanOut<Q, R> {
     if (pendingSets.isEmpty()) {
       scope.failIfExpired();
       scope.recordCompletedRound();
+      if (getAffinityKey() == ReplicaSelector.COORDINATOR_AFFINITY) {
+        ReplicaWeight.recordFanOut(replies, abandonedRequests, dispatcher.getNowNanos());
+      }
       if (pendingEpochReads != null) {
         var _ =
             pendingEpochReads
@@ -446,6 +450,9 @@ final class FanOut<Q, R> {
       SubRequest other = pendingSet.getOutstandingRequests().getLast();
       removeRequest(other);
       abandoned.add(other);
+      abandonedRequests.add(
+          new ReplicaWeight.AbandonedRequest(
+              other.getPeer(), dispatcher.getNowNanos() - other.getStartNanos()));
     }
   }
 

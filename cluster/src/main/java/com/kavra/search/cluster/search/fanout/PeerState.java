@@ -40,6 +40,7 @@ final class PeerState {
   private static final int UNKNOWN_PERCENT = -1;
 
   private final NodeId nodeId;
+  private final ReplicaWeight weight = new ReplicaWeight();
   private final AtomicInteger outstandingCount = new AtomicInteger();
   private final AtomicInteger responseCount = new AtomicInteger();
   private final AtomicBoolean recoveryProbePending = new AtomicBoolean();
@@ -76,6 +77,10 @@ final class PeerState {
 
   NodeId getNodeId() {
     return nodeId;
+  }
+
+  ReplicaWeight getWeight() {
+    return weight;
   }
 
   void addOutstandingReads(int delta) {

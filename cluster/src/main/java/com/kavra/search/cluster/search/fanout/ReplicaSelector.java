@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -11,6 +12,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaSelector {
   /**
-   * The affinity key that selects the same replica for all reads of this node. Their messages then
-   * share packets, and they share barriers. See journal/quarter-size.md.
+   * The affinity key that selects the same replica for all reads of this node, while that has its
+   * full {@link ReplicaWeight}. Their messages then share packets, and they share barriers. See
+   * journal/quarter-size.md.
    */
   static final int COORDINATOR_AFFINITY = Integer.MIN_VALUE;
 
@@ -96,10 +99,6 @@ final class ReplicaSelector {
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
     boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
-    long affinityBonusNanos =
-        affinityKey == COORDINATOR_AFFINITY && !replicas.contains(transport.getLocalNodeId())
-            ? COORDINATOR_AFFINITY_BONUS_NANOS
-            : AFFINITY_BONUS_NANOS;
     int offset = computeOffset(pendingSet, affinityKey);
     boolean prefersRemote =
         hasAffinity
@@ -108,6 +107,14 @@ final class ReplicaSelector {
     int voterCount = countVoters(pendingSet, map);
     int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
+    long affinityBonusNanos = hasAffinity ? AFFINITY_BONUS_NANOS : 0;
+    if (affinityKey == COORDINATOR_AFFINITY && !replicas.isEmpty()) {
+      int localIndex = replicas.indexOf(transport.getLocalNodeId());
+      firstIndex =
+          drawReplicaIndex(
+              replicas, localIndex < 0 ? firstIndex : localIndex, sparedCount, nowNanos);
+      affinityBonusNanos = firstIndex == localIndex ? 0 : COORDINATOR_AFFINITY_BONUS_NANOS;
+    }
     for (int i = 0; i < replicas.size(); i++) {
       int index = (firstIndex + i) % replicas.size();
       PeerState peer = getPeer(replicas.get(index), nowNanos);
@@ -118,7 +125,7 @@ final class ReplicaSelector {
         long cost = estimateCost(peer, map, nowNanos);
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= peer == pendingSet.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
-        cost -= hasAffinity && i == 0 ? affinityBonusNanos : 0;
+        cost -= i == 0 ? affinityBonusNanos : 0;
         cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos)) {
@@ -171,6 +178,36 @@ final class ReplicaSelector {
       meanTransitNanos = meanNanos + (transitNanos - meanNanos) / MEAN_TRANSIT_SAMPLE_COUNT;
       peer.recordExcessTransit(transitNanos - meanNanos, nowNanos);
     }
+  }
+
+  /**
+   * Returns {@code usualIndex} with a probability of that replica's weight relative to the highest,
+   * and otherwise another index from {@code firstEligibleIndex} on, by weight.
+   */
+  private int drawReplicaIndex(
+      List<NodeId> replicas, int usualIndex, int firstEligibleIndex, long nowNanos) {
+    double usualWeight = getPeer(replicas.get(usualIndex), nowNanos).getWeight().getValue();
+    if (usualWeight == 1) {
+      return usualIndex;
+    }
+    double[] weights = new double[replicas.size()];
+    for (int i = firstEligibleIndex; i < weights.length; i++) {
+      weights[i] = i == usualIndex ? 0 : getPeer(replicas.get(i), nowNanos).getWeight().getValue();
+    }
+    if (drawFraction() * Doubles.max(weights) < usualWeight) {
+      return usualIndex;
+    }
+    double remainder = drawFraction() * Arrays.stream(weights).sum();
+    int index = weights.length - 1;
+    while (index > 0 && (remainder -= weights[index]) >= 0) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns a number from 0 to 1 that is the same in every run of a simulation. */
+  private double drawFraction() {
+    return (HashCommon.murmurHash3(tieCounter.getAndIncrement()) >>> 1) / 0x1p31;
   }
 
   /** Returns a number whose remainder selects the preferred replica. */

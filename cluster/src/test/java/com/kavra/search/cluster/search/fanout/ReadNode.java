@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,10 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   boolean overloaded;
   boolean refusesOneCost;
   boolean completesTasksAtOnce;
+
+  /** Whether slices run one after another, so that tasks queue. */
+  boolean hasOneWorker;
+
   Duration overloadDelay = Duration.ofMillis(40);
   boolean coordinatesExpensiveReads;
   boolean requiresPromptRelease;
@@ -83,6 +88,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   private final Map<FakeShard, ReadableReplica> replicas = new HashMap<>();
   private final ReadCluster cluster;
   private final SerialExecutor executor;
+  private OptionalLong workerFreeNanos = OptionalLong.empty();
 
   /** What a read saw of one partition. */
   record Finding(PartitionId partition, long writeCount) {}
@@ -183,8 +189,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
       task.complete();
       return;
     }
+    long nowNanos = executor.getMonotonicNanos();
+    long waitNanos = hasOneWorker ? Math.max(0, workerFreeNanos.orElse(nowNanos) - nowNanos) : 0;
+    workerFreeNanos = OptionalLong.of(nowNanos + waitNanos + sliceDelay.toNanos());
     executor.schedule(
-        sliceDelay,
+        sliceDelay.plusNanos(waitNanos),
         () -> {
           if (task.isCancelled()) {
             task.abort(new CancellationException());
