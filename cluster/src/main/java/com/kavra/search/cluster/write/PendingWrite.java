@@ -281,7 +281,7 @@ final class PendingWrite {
   /** Approximates the sum of {@link #estimateSizeBytes} over the two-line items of {@code body}. */
   static long estimateBulkBytes(byte[] body) {
     long lineCount = 0;
-    for (int i = 0; i < Math.min(body.length, BatchPacer.MIN_BATCH_BYTES); i++) {
+    for (int i = 0; i < Math.min(body.length, FeedAllowance.MAX_REQUEST_BYTES); i++) {
       lineCount += body[i] == '\n' ? 1 : 0;
     }
     return body.length + lineCount / 2 * OVERHEAD_BYTES;

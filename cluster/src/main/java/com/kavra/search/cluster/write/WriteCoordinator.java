@@ -55,6 +55,14 @@ public final class WriteCoordinator {
   /** A larger request counts as this size, so that the mapping decides whether it is slow. */
   private static final long MAX_COSTED_REQUEST_BYTES = 16 << 10;
 
+  private enum WriteClass {
+    ORDINARY,
+    /** A client's request that the {@link BatchPacer} delays. */
+    BATCH,
+    /** Like {@link #BATCH}, for the writes of a job. */
+    JOB
+  }
+
   /** The state that is confined to one executor. */
   private record Pipeline(PendingBulk.Context bulkContext, BulkRequestQueue queue) {}
 
@@ -72,6 +80,8 @@ public final class WriteCoordinator {
   /** Paced requests are slow and stay pending, which must not refuse ordinary ones. */
   private final AdmissionQueue batchQueue;
 
+  private final FeedAllowance feedAllowance;
+  private final Supplier<SearchLoad> searchLoad;
   private final LongAdder rejectedWriteCount = new LongAdder();
   private final HeapAccount returnedSources;
 
@@ -98,6 +108,8 @@ public final class WriteCoordinator {
     ordinaryQueue =
         new AdmissionQueue(new WriteAdmission(settings.maxPendingBytes(), nowNanos), executor);
 
+    this.searchLoad = searchLoad;
+    feedAllowance = new FeedAllowance(settings.feedBytesPerSecond(), nowNanos);
     validator = new WriteValidator(new DocumentIdGenerator(random));
     ExpectedSourceMemory expectedSources = new ExpectedSourceMemory(heap.expectedSources);
     Function<SerialExecutor, Pipeline> pipelineFactory =
@@ -144,16 +156,18 @@ public final class WriteCoordinator {
       Duration timeout,
       IndexScope indexScope,
       BooleanSupplier isDisconnected) {
-    return write(requests, timeout, indexScope, isDisconnected, /* isBatchWork= */ false);
+    return classifyAndWrite(
+        requests, timeout, indexScope, isDisconnected, /* isBatchWork= */ false);
   }
 
   /** With {@code isBatchWork}, even a small request is admitted and paced as a batch write. */
   public CompletableFuture<List<WriteOutcome>> write(
       List<WriteRequest> requests, Duration timeout, boolean isBatchWork) {
-    return write(requests, timeout, IndexScope.ALL, /* isDisconnected= */ () -> false, isBatchWork);
+    return classifyAndWrite(
+        requests, timeout, IndexScope.ALL, /* isDisconnected= */ () -> false, isBatchWork);
   }
 
-  private CompletableFuture<List<WriteOutcome>> write(
+  private CompletableFuture<List<WriteOutcome>> classifyAndWrite(
       List<WriteRequest> requests,
       Duration timeout,
       IndexScope indexScope,
@@ -162,19 +176,47 @@ public final class WriteCoordinator {
     if (requests.isEmpty()) {
       return completedFuture(List.of());
     }
-    long sizeBytes = 0;
+    long sizeBytes = requests.stream().mapToLong(PendingWrite::estimateSizeBytes).sum();
+    Function<WriteClass, CompletableFuture<List<WriteOutcome>>> starter =
+        writeClass ->
+            startWrites(requests, sizeBytes, timeout, indexScope, isDisconnected, writeClass);
+    if (isBatchWork) {
+      return starter.apply(WriteClass.JOB);
+    }
+    if (sizeBytes
+        < (requests.size() == 1
+            ? BatchPacer.MIN_BATCH_DOCUMENT_BYTES
+            : BatchPacer.MIN_BATCH_BYTES)) {
+      return starter.apply(WriteClass.ORDINARY);
+    }
+    if (!FeedAllowance.hasSmallUpdates(requests, sizeBytes)) {
+      return starter.apply(WriteClass.BATCH);
+    }
+    boolean isFeed =
+        feedAllowance.tryAdmit(
+            sizeBytes, searchLoad.get() == SearchLoad.CONGESTED, executor.getMonotonicNanos());
+    CompletableFuture<List<WriteOutcome>> outcomes =
+        starter.apply(isFeed ? WriteClass.ORDINARY : WriteClass.BATCH);
+    feedAllowance.recordRequestStart();
+    return outcomes.whenComplete(
+        (_, _) -> feedAllowance.recordRequestEnd(executor.getMonotonicNanos()));
+  }
+
+  private CompletableFuture<List<WriteOutcome>> startWrites(
+      List<WriteRequest> requests,
+      long sizeBytes,
+      Duration timeout,
+      IndexScope indexScope,
+      BooleanSupplier isDisconnected,
+      WriteClass writeClass) {
     long maxWriteBytes = 0;
     boolean returnsSource = false;
     for (WriteRequest request : requests) {
-      long writeBytes = PendingWrite.estimateSizeBytes(request);
-      sizeBytes += writeBytes;
       returnsSource |= request.action().returnsSource();
-      maxWriteBytes = Math.max(maxWriteBytes, writeBytes);
+      maxWriteBytes = Math.max(maxWriteBytes, PendingWrite.estimateSizeBytes(request));
     }
     long startNanos = executor.getMonotonicNanos();
-    int minBatchBytes =
-        requests.size() == 1 ? BatchPacer.MIN_BATCH_DOCUMENT_BYTES : BatchPacer.MIN_BATCH_BYTES;
-    boolean isBatch = isBatchWork || sizeBytes >= minBatchBytes;
+    boolean isBatch = writeClass != WriteClass.ORDINARY;
     AdmissionQueue admissionQueue = isBatch ? batchQueue : ordinaryQueue;
     WriteAdmission admission = admissionQueue.getAdmission();
     CompletableFuture<Void> admitted =
@@ -182,10 +224,9 @@ public final class WriteCoordinator {
     if (admitted.isCompletedExceptionally()) {
       return rejectWrites(requests.size(), KavraException.from(admitted.exceptionNow()));
     }
-    long admittedBytes = sizeBytes;
+
     LongConsumer releaseAdmission =
-        latencyNanos ->
-            admitted.thenRun(() -> admission.releaseRequest(admittedBytes, latencyNanos));
+        latencyNanos -> admitted.thenRun(() -> admission.releaseRequest(sizeBytes, latencyNanos));
     HeapReservation reservation;
     try {
       reservation =
@@ -231,7 +272,7 @@ public final class WriteCoordinator {
                         ? startBulk(pipeline, bulk).thenApply(refusedWrites::reviseOutcomes)
                         : rejectWrites(requests.size(), KavraException.from(refusal)))
             .thenCompose(Function.identity());
-    if (isBatch && !isBatchWork) {
+    if (writeClass == WriteClass.BATCH) {
       pipeline.bulkContext().pacer().trackClientRequest(sizeBytes, outcomes);
     }
     return outcomes.whenComplete(
@@ -285,8 +326,14 @@ public final class WriteCoordinator {
    * overloaded node parsing a bulk request and rendering a failure for each item.
    */
   public void checkAdmission(byte[] bulkBody) {
-    boolean isBatch = PendingWrite.estimateBulkBytes(bulkBody) >= BatchPacer.MIN_BATCH_BYTES;
-    KavraException error = (isBatch ? batchQueue : ordinaryQueue).findRefusal();
+    long sizeBytes = PendingWrite.estimateBulkBytes(bulkBody);
+    boolean isLarge = sizeBytes >= BatchPacer.MIN_BATCH_BYTES;
+    KavraException error = (isLarge ? batchQueue : ordinaryQueue).findRefusal();
+    if (isLarge
+        && error != null
+        && feedAllowance.mayAdmit(sizeBytes, bulkBody.length, executor.getMonotonicNanos())) {
+      error = ordinaryQueue.findRefusal();
+    }
     if (error != null) {
       rejectedWriteCount.increment();
       throw error;

@@ -105,7 +105,8 @@ public record NodeConfig(
                 .withComparisonInterval(
                     reader.getDuration(
                         "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval())),
-            WriteSettings.createForHeap(Runtime.getRuntime().maxMemory()),
+            WriteSettings.createForNode(
+                Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors()),
             reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
     String logType = reader.getString("replication.log", "builtin");
     checkArgument(

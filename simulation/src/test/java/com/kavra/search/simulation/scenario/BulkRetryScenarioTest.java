@@ -615,7 +615,12 @@ final class BulkRetryScenarioTest {
             4,
             SimulationSettings.DEFAULT
                 .withFeatureVersion(version)
-                .withWrite(new WriteSettings(maxPendingBytes, chunkBytes, defaults.batchDelay())));
+                .withWrite(
+                    new WriteSettings(
+                        maxPendingBytes,
+                        chunkBytes,
+                        defaults.batchDelay(),
+                        defaults.feedBytesPerSecond())));
     NodeClient.connectToController(cluster)
         .createIndex(INDEX, "{'partitions_per_generation': 2}", Listing.MAPPING, ALIAS);
     cluster.waitUntilSettled();

@@ -52,7 +52,11 @@ final class DisconnectedWriteScenarioTest {
   private void startCluster(int chunkBytes) {
     WriteSettings defaults = WriteSettings.DEFAULT;
     WriteSettings settings =
-        new WriteSettings(defaults.maxPendingBytes(), chunkBytes, defaults.batchDelay());
+        new WriteSettings(
+            defaults.maxPendingBytes(),
+            chunkBytes,
+            defaults.batchDelay(),
+            defaults.feedBytesPerSecond());
     shop =
         new ShopFixture(
             NodeClient.connectToController(

@@ -39,7 +39,8 @@ final class WriteCoordinatorScenarioTest {
 
   /** About three writes make a chunk, and about forty reach the admission limit. */
   private static final WriteSettings SETTINGS =
-      new WriteSettings(10_000, 1000, Duration.ofMillis(1));
+      new WriteSettings(
+          10_000, 1000, Duration.ofMillis(1), WriteSettings.DEFAULT.feedBytesPerSecond());
 
   private SimulatedCluster cluster;
   private Simulator simulator;

@@ -8,8 +8,14 @@ import java.util.concurrent.ThreadFactory;
 
 /** The threads that parse and render writes outside the event loops, by class. Thread-safe. */
 public final class WriteExecutors implements AutoCloseable {
-  /** The coordinator paces every bulk request with a body of this length. */
+  /**
+   * The coordinator limits every bulk request with a body of this length, by pacing or an
+   * allowance.
+   */
   private static final int MIN_BATCH_BULK_BYTES = 128 << 10;
+
+  /** A shorter body may be that of a live feed, whose parsing must not wait for searches. */
+  private static final int MIN_LOW_PRIORITY_BYTES = 512 << 10;
 
   private static final int MIN_BATCH_DOCUMENT_BYTES = 1 << 20;
 
@@ -33,7 +39,9 @@ public final class WriteExecutors implements AutoCloseable {
 
   /** Returns the executor for a request whose body has {@code bodyLength}. */
   public LargeWriteExecutor getExecutor(RequestHead head, long bodyLength) {
-    return isBatch(head, bodyLength) ? batchExecutor : ordinaryExecutor;
+    return bodyLength >= MIN_LOW_PRIORITY_BYTES && isBatch(head, bodyLength)
+        ? batchExecutor
+        : ordinaryExecutor;
   }
 
   /** Returns the executor that validates writes under a costly mapping. It may throw a 429. */
