@@ -79,6 +79,13 @@ public final class WarmUpSource {
         .sum();
   }
 
+  /** Returns the number of documents in the replicas of this node. */
+  public long countDocuments() {
+    return shardService.getReplicas().stream()
+        .mapToLong(replica -> replica.getReport().documentCount())
+        .sum();
+  }
+
   public boolean hostsSearchReplica() {
     return streamHostedShards()
         .anyMatch(

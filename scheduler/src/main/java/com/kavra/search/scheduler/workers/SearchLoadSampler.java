@@ -10,6 +10,10 @@ final class SearchLoadSampler {
   private static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MIN_TASKS_PER_SECOND = 50;
+
+  /** The tasks of a few searches arrive together, and are no steady traffic. */
+  private static final int MIN_TASK_COUNT = 25;
+
   private static final double LONG_WAIT_SECONDS = 0.009;
   private static final double MAX_LONG_WAIT_SHARE = 0.05;
 
@@ -17,6 +21,10 @@ final class SearchLoadSampler {
 
   @GuardedBy("this")
   private Sample lastSample;
+
+  /** The tasks beyond {@link #MIN_TASKS_PER_SECOND}, up to {@link #MIN_TASK_COUNT}. */
+  @GuardedBy("this")
+  private double excessTaskCount;
 
   @GuardedBy("this")
   private long idleStartNanos;
@@ -41,7 +49,12 @@ final class SearchLoadSampler {
     long taskCount = sample.taskCount - lastSample.taskCount;
     long longWaitCount = sample.longWaitCount - lastSample.longWaitCount;
     lastSample = sample;
-    if (taskCount >= MIN_TASKS_PER_SECOND * (elapsedNanos / 1e9)) {
+    excessTaskCount =
+        Math.clamp(
+            excessTaskCount + (double) taskCount - MIN_TASKS_PER_SECOND * (elapsedNanos / 1e9),
+            0,
+            MIN_TASK_COUNT);
+    if (excessTaskCount >= MIN_TASK_COUNT) {
       idleStartNanos = nowNanos + IDLE_TIMEOUT_NANOS;
     }
     if (nowNanos - idleStartNanos >= 0) {

@@ -22,6 +22,17 @@ final class SearchLoadSamplerTest {
     assertThat(runSecond(0, 0)).isEqualTo(SearchLoad.IDLE);
   }
 
+  @Test
+  void ignoresTheTasksOfOccasionalSearches() {
+    for (int sample = 0; sample < 100; sample++) {
+      for (int task = 0; sample % 10 == 0 && task < 12; task++) {
+        queueDelays.recordDuration(MILLISECOND);
+      }
+      nowNanos += 50 * MILLISECOND;
+      assertThat(sampler.getLoad(nowNanos)).isEqualTo(SearchLoad.IDLE);
+    }
+  }
+
   private SearchLoad runSecond(int promptCount, int delayedCount) {
     for (int i = 0; i < promptCount + delayedCount; i++) {
       queueDelays.recordDuration(i < promptCount ? MILLISECOND : 10 * MILLISECOND);

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>At its start: the peers' searches or, if they have none, those that it has stored.
  *   <li>When it gets its first search replica or replaces a lost disk: the peers' searches.
- *   <li>When it holds a large index that nobody searches, as in a bulk load: synthetic searches. It
- *       stays in service meanwhile, because its peers are as cold.
+ *   <li>When it holds a large index that nobody searches or loads, as after a bulk load: synthetic
+ *       searches. It stays in service meanwhile, because its peers are as cold.
  * </ul>
  */
 public final class NodeWarmUp implements Closeable {
@@ -72,6 +72,7 @@ public final class NodeWarmUp implements Closeable {
 
   // Confined to the thread.
   private final CompilerActivity compilerActivity = new CompilerActivity();
+  private final BulkLoadDetector loadDetector;
   private boolean hasLoweredCompilerPriority;
 
   /** Starts the warm-up that follows a start. The caller has marked {@code node} as cold. */
@@ -82,6 +83,7 @@ public final class NodeWarmUp implements Closeable {
     this.router = router;
     this.scheduler = scheduler;
     storedSearches = new StoredSearches(dataDirectory);
+    loadDetector = new BulkLoadDetector(source::countDocuments, System::nanoTime);
     node.getMapSource().addListener(_ -> mapChanges.release());
     thread = Thread.ofPlatform().name("kavra-warm-up").daemon().start(this::runUntilClosed);
   }
@@ -123,7 +125,7 @@ public final class NodeWarmUp implements Closeable {
         if (!hasReceivedCopy && isReceivingCopy()) {
           hasReceivedCopy = true;
           warmUpOutOfService(SearchSample.EMPTY);
-        } else if (!hasRunSyntheticSearches) {
+        } else if (!hasRunSyntheticSearches && !loadDetector.isLoading()) {
           hasRunSyntheticSearches = tryWarmUpInService();
         }
       }
@@ -198,17 +200,18 @@ public final class NodeWarmUp implements Closeable {
     health.setCompiling(false);
   }
 
+  /** Returns false if there is no large index, or a load has interrupted the searches. */
   private boolean tryWarmUpInService() throws InterruptedException {
     Optional<IndexMetadata> index = source.findLargeIndex(LARGE_REPLICA_DOCUMENT_COUNT);
     if (index.isPresent()) {
       scheduler.setSearchesSynthetic(true);
       try {
-        runTask(runner -> runner.runSyntheticSearches(index.get()));
+        runTask(runner -> runner.runSyntheticSearches(index.get(), loadDetector));
       } finally {
         scheduler.setSearchesSynthetic(false);
       }
     }
-    return index.isPresent();
+    return index.isPresent() && !loadDetector.isLoading();
   }
 
   private void waitForReplicas(Duration timeout) throws InterruptedException {

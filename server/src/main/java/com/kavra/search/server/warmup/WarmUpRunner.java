@@ -98,12 +98,13 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   }
 
   /**
-   * Searches for the documents of {@code index}, until clients do. Indexing yields to them, so they
-   * slow a load.
+   * Searches for the documents of {@code index}, until clients search or load. Indexing yields to
+   * searches, so they would slow a load.
    */
-  void runSyntheticSearches(IndexMetadata index)
+  void runSyntheticSearches(IndexMetadata index, BulkLoadDetector loadDetector)
       throws IOException, ExecutionException, InterruptedException {
-    BooleanSupplier mayContinue = startTimeLimit(MAX_SYNTHETIC_DURATION);
+    BooleanSupplier hasTime = startTimeLimit(MAX_SYNTHETIC_DURATION);
+    BooleanSupplier mayContinue = () -> hasTime.getAsBoolean() && !loadDetector.isLoading();
     SyntheticSearches generator =
         new SyntheticSearches(index.name(), index.schema().mapping(), new SplittableRandom());
     double rate =

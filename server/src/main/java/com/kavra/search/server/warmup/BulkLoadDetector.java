@@ -1,0 +1,40 @@
+package com.kavra.search.server.warmup;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/** Tells from a node's document count whether a bulk load is running. Not thread-safe. */
+final class BulkLoadDetector {
+  private static final int MIN_DOCUMENTS_PER_SECOND = 1_000;
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Covers the pauses of a load, such as for a full write buffer or an election. */
+  private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final LongSupplier documentCount;
+  private final LongSupplier clock;
+  private long sampleNanos;
+  private long sampleCount;
+  private long loadEndNanos;
+
+  BulkLoadDetector(LongSupplier documentCount, LongSupplier clock) {
+    this.documentCount = documentCount;
+    this.clock = clock;
+    sampleNanos = clock.getAsLong();
+    loadEndNanos = sampleNanos;
+  }
+
+  boolean isLoading() {
+    long nowNanos = clock.getAsLong();
+    long elapsedNanos = nowNanos - sampleNanos;
+    if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
+      long count = documentCount.getAsLong();
+      if (count - sampleCount >= MIN_DOCUMENTS_PER_SECOND * (elapsedNanos / 1e9)) {
+        loadEndNanos = nowNanos + MAX_PAUSE_NANOS;
+      }
+      sampleNanos = nowNanos;
+      sampleCount = count;
+    }
+    return nowNanos - loadEndNanos < 0;
+  }
+}
