@@ -114,6 +114,9 @@ public interface ReplicatedGroup<R> {
 
   GroupStatus getStatus();
 
+  /** Returns the durations that all groups of the node record. */
+  PhaseTimes getPhaseTimes();
+
   /** Returns whether this replica's disk or executor has made no progress for about two seconds. */
   boolean isStalled();
 

@@ -17,6 +17,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.scheduler.ThreadSerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -118,7 +119,7 @@ final class ShardVoters {
     return MapExchange.downloadMap(transport, node.getTransportAddress(), MAP_TIMEOUT)
         .thenCompose(
             map ->
-                new ShardClient(transport, new FixedMapSource(map), executor)
+                new ShardClient(transport, new FixedMapSource(map), executor, new PhaseTimes())
                     .transferLeadership(getShard(map), getNodeId(map)));
   }
 

@@ -121,7 +121,8 @@ public final class ClusterNode {
     mapSource = new MapExchange(environment, localMap, metadataReplica, seedCheck);
     admin = new ControllerClient(environment, mapSource, seedCheck);
 
-    ShardClient shardClient = new ShardClient(transport, mapSource, timerExecutor);
+    ShardClient shardClient =
+        new ShardClient(transport, mapSource, timerExecutor, replication.getPhaseTimes());
     shardService =
         new ShardService(
             transport,

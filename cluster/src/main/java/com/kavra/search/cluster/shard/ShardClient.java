@@ -23,6 +23,8 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
@@ -52,8 +54,14 @@ public final class ShardClient {
   private final LeaderRelay relay;
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
+  private final PhaseTimes phaseTimes;
 
-  public ShardClient(Transport transport, ClusterMapSource mapSource, SerialExecutor executor) {
+  public ShardClient(
+      Transport transport,
+      ClusterMapSource mapSource,
+      SerialExecutor executor,
+      PhaseTimes phaseTimes) {
+    this.phaseTimes = phaseTimes;
     this.relay = new LeaderRelay(transport);
     this.executor = executor;
     this.leaderDirectory = new LeaderDirectory(relay, mapSource, executor);
@@ -66,13 +74,19 @@ public final class ShardClient {
   /** Makes one attempt to apply {@code batch}. Never fails. */
   public CompletableFuture<LeaderReply<BatchResult>> sendBatch(
       LeaderRoute route, ShardId shardId, WriteBatch batch, Duration timeout) {
+    long startNanos = executor.getMonotonicNanos();
     return relay
         .sendRequest(
             route,
             ShardMessages.WRITE,
             new ShardMessages.WriteBatchRequest(shardId, batch),
             timeout)
-        .exceptionally(LeaderReply::fromFailure);
+        .handle(
+            (reply, failure) -> {
+              phaseTimes.recordDuration(
+                  Phase.BATCH_ROUND_TRIP, executor.getMonotonicNanos() - startNanos);
+              return failure == null ? reply : LeaderReply.fromFailure(failure);
+            });
   }
 
   /** Makes the shard use {@code schema} and refuse requests with older schema epochs. */

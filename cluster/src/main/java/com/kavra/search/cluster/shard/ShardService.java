@@ -15,6 +15,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.GroupStatus;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -75,6 +76,10 @@ public final class ShardService {
   /** Returns the open replicas in shard order. */
   public List<ShardReplica> getReplicas() {
     return List.copyOf(replicas.values());
+  }
+
+  public PhaseTimes getPhaseTimes() {
+    return replicationService.getPhaseTimes();
   }
 
   public EngineFactory getEngineFactory() {

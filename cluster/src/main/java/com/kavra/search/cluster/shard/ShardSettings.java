@@ -6,8 +6,8 @@ import java.time.Duration;
  * Limits and periods shared by the shard replicas of one node.
  *
  * @param maxEntryBytes the leader adds no further write batch to a log entry of this size
- * @param pipelineThresholdBytes an entry is appended only once this many bytes wait for each one
- *     that is in flight; journal/write-batching.md has the measurements
+ * @param pipelineThresholdBytes an entry need not wait for {@code minEntryInterval} once this many
+ *     bytes wait for each one that is in flight; journal/write-batching.md has the measurements
  * @param maxQueuedBytes the leader answers 429 when this many bytes wait for a log entry
  * @param maxNodeQueuedBytes the limit of the unanswered batches of all leaders on the node
  * @param minEntryInterval while writes overlap, the shortest time between the starts of two small

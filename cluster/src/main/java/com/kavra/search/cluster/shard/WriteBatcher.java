@@ -11,6 +11,8 @@ import com.kavra.search.cluster.shard.state.ShardMetadata;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.WriteBudget;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -31,11 +33,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * On a shard's leader, packs the write batches of all coordinators into log entries.
  *
- * <p>An entry has a fixed cost of one to two milliseconds of CPU over all replicas, so batches wait
- * while one is in flight and then leave together. When writes overlap, small entries are also kept
- * a minimum interval apart. An idle shard, or one with a single sequential client, adds no delay.
- * Entries overlap only when they are large enough to be worth their cost. Confined to the writer
- * thread, except for {@link #submitBatch}.
+ * <p>An entry has a fixed cost of one to two milliseconds of CPU over all replicas, so small
+ * entries start a minimum interval apart when writes overlap. They do not wait for the entries in
+ * flight, which would add a round trip to a write's latency. An idle shard, or one with a single
+ * sequential client, adds no delay. Confined to the writer thread, except for {@link #submitBatch}.
  */
 final class WriteBatcher {
   /** Enough for sending, syncing and applying entries to overlap. */
@@ -62,17 +63,20 @@ final class WriteBatcher {
   private final ShardSettings settings;
 
   private final FlushWait flushWait;
+  private final PhaseTimes phaseTimes;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
   private final Queue<QueuedBatch> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong arrivedBytes = new AtomicLong();
   private BooleanSupplier throttle = () -> false;
   private long queuedBytes;
   private final AtomicInteger entriesInFlight = new AtomicInteger();
-  private long lastEntryNanos;
+  private long nextEntryNanos;
+  private boolean doWritesOverlap;
   private volatile boolean isPacing;
   private volatile boolean isClosed;
 
-  private record QueuedBatch(WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply) {}
+  private record QueuedBatch(
+      WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply, long arrivalNanos) {}
 
   WriteBatcher(
       ReplicatedGroup<EntryResult> group,
@@ -85,6 +89,8 @@ final class WriteBatcher {
     this.metadataSupplier = metadataSupplier;
     this.writerExecutor = writerExecutor;
     this.settings = settings;
+    phaseTimes = group.getPhaseTimes();
+    nextEntryNanos = writerExecutor.getMonotonicNanos();
 
     flushWait =
         new FlushWait(
@@ -96,12 +102,12 @@ final class WriteBatcher {
   /** Queues {@code batch} for the next entry, or refuses it. The future never fails. */
   CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
     CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
-    arrivals.add(new QueuedBatch(batch, reply));
+    arrivals.add(new QueuedBatch(batch, reply, writerExecutor.getMonotonicNanos()));
     if (isClosed) {
       // The writer thread may have ended, and an unanswered batch would keep its memory reserved.
       refuseArrivals();
     } else if (arrivedBytes.addAndGet(batch.getSizeBytes()) >= settings.pipelineThresholdBytes() / 2
-        || (entriesInFlight.get() == 0 && !isPacing)) {
+        || (entriesInFlight.get() < MAX_ENTRIES_IN_FLIGHT && !isPacing)) {
       // The end of an entry or of a pause takes the arrivals, so small ones need not wake the
       // thread.
       writerExecutor.execute(this::appendEntries);
@@ -181,7 +187,12 @@ final class WriteBatcher {
 
   private void appendEntries() {
     admitArrivals();
-    while (!queue.isEmpty() && entriesInFlight.get() < getPipelineDepth()) {
+    while (!queue.isEmpty() && entriesInFlight.get() < MAX_ENTRIES_IN_FLIGHT) {
+      long remainingNanos = nextEntryNanos - writerExecutor.getMonotonicNanos();
+      if (remainingNanos > 0 && shouldAwaitInterval()) {
+        pauseAppends(Duration.ofNanos(remainingNanos));
+        return;
+      }
       if (group.isThrottled() || throttle.getAsBoolean()) {
         pauseAppends(THROTTLE_CHECK_INTERVAL);
         return;
@@ -202,35 +213,28 @@ final class WriteBatcher {
             isBufferFull ? budget.withFullBuffer() : budget,
             members.stream().map(QueuedBatch::batch).toList());
     entriesInFlight.incrementAndGet();
-    lastEntryNanos = writerExecutor.getMonotonicNanos();
+    long nowNanos = writerExecutor.getMonotonicNanos();
+    nextEntryNanos = nowNanos + computeIntervalNanos(members);
+    members.forEach(
+        member -> phaseTimes.recordDuration(Phase.BATCH_QUEUE, nowNanos - member.arrivalNanos()));
     var _ =
         group
             .appendOnExecutor(entry.encode())
             .whenComplete((result, failure) -> finishEntry(members, result, failure));
   }
 
-  private int getPipelineDepth() {
-    if (queuedBytes >= settings.pipelineThresholdBytes()) {
-      // At a fixed depth, entries and their latency would grow with the rate.
-      return (int)
-          Math.min(MAX_ENTRIES_IN_FLIGHT, 1 + queuedBytes / settings.pipelineThresholdBytes());
-    }
-    return isPacing ? 0 : 1;
+  /** A large entry is worth its cost. At a fixed depth, entries would grow with the rate. */
+  private boolean shouldAwaitInterval() {
+    int entryCount = entriesInFlight.get();
+    return (doWritesOverlap || entryCount > 0)
+        && queuedBytes < (long) Math.max(1, entryCount) * settings.pipelineThresholdBytes();
   }
 
-  /** Continues at once, or at the end of the minimum interval if writes overlap. */
-  private void scheduleNextEntry(List<QueuedBatch> finishedBatches) {
-    boolean doWritesOverlap = finishedBatches.size() > 1 || !queue.isEmpty() || !arrivals.isEmpty();
+  private long computeIntervalNanos(List<QueuedBatch> members) {
     long sessionCount =
-        finishedBatches.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
+        members.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
     long minNanos = settings.minEntryInterval().toNanos();
-    long intervalNanos =
-        Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos);
-    long remainingNanos = lastEntryNanos + intervalNanos - writerExecutor.getMonotonicNanos();
-    if (doWritesOverlap && remainingNanos > 0) {
-      pauseAppends(Duration.ofNanos(remainingNanos));
-    }
-    writerExecutor.execute(this::appendEntries);
+    return Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos);
   }
 
   /** Holds back small entries for {@code delay}, and then continues. */
@@ -267,7 +271,9 @@ final class WriteBatcher {
         && tryAppendDeletes(members, refusal)) {
       return;
     }
-    scheduleNextEntry(members);
+    doWritesOverlap =
+        members.size() > 1 || entriesInFlight.get() > 0 || !queue.isEmpty() || !arrivals.isEmpty();
+    writerExecutor.execute(this::appendEntries);
     for (int i = 0; i < members.size(); i++) {
       members
           .get(i)

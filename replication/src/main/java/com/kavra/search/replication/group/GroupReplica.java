@@ -9,6 +9,8 @@ import com.kavra.search.replication.FollowerProgress;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.ReplicatedGroup;
@@ -249,6 +251,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   @Override
+  public PhaseTimes getPhaseTimes() {
+    return context.phaseTimes();
+  }
+
+  @Override
   public boolean isStalled() {
     return log.isStalled() || stateMachine.isBacklogStalled();
   }
@@ -421,6 +428,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     if (!isRunning()) {
       return;
     }
+    long startNanos = context.getMonotonicNanos();
     try {
       checkpointInstaller.installIfReady();
       if (checkpointInstaller.isApplyBlocked()
@@ -433,6 +441,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       stopAfterFailure(e);
       return;
     }
+    context
+        .phaseTimes()
+        .recordDuration(Phase.WRITER_APPLY, context.getMonotonicNanos() - startNanos);
     announceState();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     checkpointScheduler.checkLogSize(appliedLog.getIndex());

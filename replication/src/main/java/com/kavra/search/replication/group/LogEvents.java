@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.LogEnd;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.log.LogListener;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogEvents implements LogListener {
   private final SerialExecutor executor;
+  private final PhaseTimes phaseTimes;
   private final BooleanSupplier isNodeHealthy;
   private final BooleanSupplier mayLeadAlone;
   private final @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource;
@@ -36,11 +39,13 @@ final class LogEvents implements LogListener {
 
   LogEvents(
       SerialExecutor executor,
+      PhaseTimes phaseTimes,
       BooleanSupplier isNodeHealthy,
       BooleanSupplier mayLeadAlone,
       @Nullable Function<NodeId, CompletableFuture<LogEnd>> positionSource) {
     this.positionSource = positionSource;
     this.executor = executor;
+    this.phaseTimes = phaseTimes;
     this.isNodeHealthy = isNodeHealthy;
     this.mayLeadAlone = mayLeadAlone;
   }
@@ -64,8 +69,11 @@ final class LogEvents implements LogListener {
   @Override
   public void onCommit() {
     if (!isApplyScheduled.getAndSet(true)) {
+      long commitNanos = executor.getMonotonicNanos();
       deliverEvent(
           target -> {
+            phaseTimes.recordDuration(
+                Phase.WRITER_QUEUE, executor.getMonotonicNanos() - commitNanos);
             isApplyScheduled.set(false);
             target.applyCommittedEntries();
           });

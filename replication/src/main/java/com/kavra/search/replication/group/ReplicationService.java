@@ -11,6 +11,7 @@ import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.LogEnd;
 import com.kavra.search.replication.LogPosition;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.StateMachine;
@@ -62,6 +63,7 @@ public final class ReplicationService {
   private final ReplicationSettings settings;
   private final BarrierRoundScheduler roundScheduler;
   private final DurableIndexes durableIndexes = new DurableIndexes();
+  private final PhaseTimes phaseTimes = new PhaseTimes();
   private final ApplyBudget applyBudget;
   private final Map<GroupId, GroupReplica<?>> replicas = new ConcurrentHashMap<>();
 
@@ -105,7 +107,11 @@ public final class ReplicationService {
     this.settings = settings;
     this.roundScheduler =
         new BarrierRoundScheduler(
-            transport, timerExecutor, readQueueDelayNanos, settings.readBarrierInterval());
+            transport,
+            timerExecutor,
+            readQueueDelayNanos,
+            settings.readBarrierInterval(),
+            phaseTimes);
     registerHandlers();
   }
 
@@ -165,6 +171,10 @@ public final class ReplicationService {
     return durableIndexes;
   }
 
+  public PhaseTimes getPhaseTimes() {
+    return phaseTimes;
+  }
+
   public FileTransfer getFileTransfer() {
     return fileTransfer;
   }
@@ -188,7 +198,8 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node));
+            node -> supersededNodes.contains(node),
+            phaseTimes);
     return executor.submit(
         () -> {
           GroupCheckpoint checkpoint = GroupCheckpoint.decode(config.checkpointState());
@@ -196,6 +207,7 @@ public final class ReplicationService {
           LogEvents events =
               new LogEvents(
                   executor,
+                  phaseTimes,
                   () -> isNodeHealthy,
                   () -> soleVoterCheck.test(groupId),
                   source == null ? null : voter -> source.apply(voter, groupId));
@@ -283,7 +295,8 @@ public final class ReplicationService {
             applyBudget,
             settings,
             () -> featureVersion,
-            node -> supersededNodes.contains(node));
+            node -> supersededNodes.contains(node),
+            phaseTimes);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
     return planRestore(context, stateMachine, peers, /* endIndex= */ Long.MAX_VALUE)

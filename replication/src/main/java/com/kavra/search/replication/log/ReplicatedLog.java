@@ -58,6 +58,13 @@ public interface ReplicatedLog {
   CompletableFuture<Long> requestReadIndex();
 
   /**
+   * Returns the index up to which the leader must not count the reports of {@code follower}. A
+   * follower can commit an entry before its leader, report it as applied, restart, and then get a
+   * read index before that entry. Returns {@link Long#MAX_VALUE} if this member no longer leads.
+   */
+  long getRevokedIndex(NodeId follower);
+
+  /**
    * On the leader, changes the voters by adding or removing one, which is not the leader. An added
    * node counts only once it has caught up.
    */

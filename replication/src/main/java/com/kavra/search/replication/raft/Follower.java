@@ -37,6 +37,9 @@ final class Follower implements Role {
   /** The leader's first commit index. It may omit commits of earlier terms. */
   private long confirmationIndex;
 
+  /** See {@link RaftMessage.ConditionalCommit}. */
+  private long conditionalCommitIndex;
+
   private long reportedIndex;
   private boolean isResponseDue;
 
@@ -61,6 +64,10 @@ final class Follower implements Role {
     switch (message) {
       case Append append -> receiveAppend(append);
       case CheckpointNotice notice -> receiveCheckpointNotice(notice);
+      case RaftMessage.ConditionalCommit commit -> {
+        conditionalCommitIndex = Math.max(conditionalCommitIndex, commit.index());
+        commitDurableEntries();
+      }
       case RaftMessage.KeepAlive(long term) -> {
         lastContactNanos = context.getMonotonicNanos();
         context.sendMessage(sender, new RaftMessage.KeepAliveResponse(term));
@@ -86,6 +93,7 @@ final class Follower implements Role {
     if (isResponseDue || getMatchIndex() > reportedIndex) {
       sendResponse(AppendResponse.NONE, AppendResponse.NONE);
     }
+    commitDurableEntries();
   }
 
   /** A little under the shortest timeout, so that the first member to time out gets its votes. */
@@ -253,6 +261,16 @@ final class Follower implements Role {
       position++;
     }
     return entries.subList(position, entries.size());
+  }
+
+  /** Applies the rules by which the leader would count this member's response. */
+  private void commitDurableEntries() {
+    long index = Math.min(conditionalCommitIndex, getMatchIndex());
+    if (index > member.getCommitIndex()
+        && store.isVoteDurable()
+        && metadata.getTerm(index) == member.getTerm()) {
+      member.advanceCommitIndex(index);
+    }
   }
 
   private long getMatchIndex() {

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.raft;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
 import com.kavra.search.replication.RefusedException;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends entries and commits them. Entries go to the followers while the local fsync runs, and a
- * new commit index is sent at once.
+ * new commit index is sent at once. A voter that makes a majority with the leader need not wait for
+ * that: see {@link RaftMessage.ConditionalCommit}.
  *
  * <p>A term starts with a configuration entry. Voters change only once that is committed, and one
  * at a time, so that any two configurations in use share a majority.
@@ -54,9 +57,13 @@ final class Leader implements Role {
   private final long firstIndexOfTerm;
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+  private final Map<NodeId, Long> revokedIndexes = new HashMap<>();
   private final LearnerReplicators learners;
   private final Set<NodeId> followersAtMemoryLimit = new HashSet<>();
   private long round;
+
+  /** The highest index that a follower may have committed by itself. */
+  private long conditionalCommitIndex;
 
   private @Nullable VoterChange voterChange;
   private @Nullable Transfer transfer;
@@ -189,16 +196,24 @@ final class Leader implements Role {
   }
 
   /** Completes when a majority has answered a heartbeat that was sent after this call. */
-  CompletableFuture<Long> confirmReadIndex() {
+  CompletableFuture<Long> confirmReadIndex(NodeId requester) {
     if (pendingReads.size() >= MAX_PENDING_READS) {
       throw createRefusal(Reason.BUSY, "has too many pending reads");
     }
     CompletableFuture<Long> future = new CompletableFuture<>();
     long readIndex = Math.max(member.getCommitIndex(), firstIndexOfTerm);
+    if (conditionalCommitIndex > readIndex) {
+      revokedIndexes.put(requester, conditionalCommitIndex);
+    }
     pendingReads.add(new PendingRead(++round, readIndex, future));
     sendHeartbeats();
     completeReads();
     return future;
+  }
+
+  /** See {@code ReplicatedLog#getRevokedIndex}. */
+  long getRevokedIndex(NodeId follower) {
+    return revokedIndexes.getOrDefault(follower, 0L);
   }
 
   CompletableFuture<Void> changeVoters(List<NodeId> voters) {
@@ -352,6 +367,7 @@ final class Leader implements Role {
   @Override
   public void onSynced() {
     advanceCommitIndex();
+    sendConditionalCommits();
     completeReads();
   }
 
@@ -401,6 +417,24 @@ final class Leader implements Role {
       learners.sendUpdates();
     }
     advanceVoterChange();
+  }
+
+  /** Counts each voter as if it had the leader's durable entries, and tells it the result. */
+  private void sendConditionalCommits() {
+    if (!context.featureVersion().get().isAtLeast(FeatureVersion.V6)) {
+      return;
+    }
+    long durableIndex = store.getDurableIndex();
+    long minIndex = Math.max(member.getCommitIndex() + 1, firstIndexOfTerm);
+    for (Replicator receiver : replicators.values()) {
+      long index =
+          computeMajorityValue(
+              durableIndex,
+              replicator -> replicator == receiver ? durableIndex : replicator.getMatchIndex());
+      receiver.sendConditionalCommit(index, minIndex);
+      conditionalCommitIndex =
+          Math.max(conditionalCommitIndex, receiver.getConditionalCommitIndex());
+    }
   }
 
   private void advanceVoterChange() {

@@ -54,8 +54,15 @@ final class RaftLog implements ReplicatedLog {
     }
   }
 
-  CompletableFuture<Long> confirmReadIndex() {
-    return callLeader(Leader::confirmReadIndex);
+  CompletableFuture<Long> confirmReadIndex(NodeId requester) {
+    return callLeader(leader -> leader.confirmReadIndex(requester));
+  }
+
+  @Override
+  public long getRevokedIndex(NodeId follower) {
+    synchronized (store) {
+      return member.getRevokedIndex(follower);
+    }
   }
 
   @Override
@@ -117,7 +124,7 @@ final class RaftLog implements ReplicatedLog {
       leader = member.getLeaderNode();
     }
     if (leader == null || leader.equals(context.getLocalNode())) {
-      return confirmReadIndex();
+      return confirmReadIndex(context.getLocalNode());
     }
     return context
         .transport()

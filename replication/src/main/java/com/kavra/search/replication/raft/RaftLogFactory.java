@@ -105,7 +105,8 @@ public final class RaftLogFactory implements LogFactory {
     this.random = new SplittableRandom(randomSeed);
     transport.registerOneWay(MESSAGE, this::deliverMessage);
     transport.registerOneWay(CONTROL_MESSAGE, this::deliverMessage);
-    transport.register(READ_INDEX, (_, groupId) -> getOpenLog(groupId).confirmReadIndex());
+    transport.register(
+        READ_INDEX, (sender, groupId) -> getOpenLog(groupId).confirmReadIndex(sender));
     transport.register(
         POSITIONS, (_, groupId) -> completedFuture(getOpenLog(groupId).getPositions()));
   }

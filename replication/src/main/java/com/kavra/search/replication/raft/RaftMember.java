@@ -214,6 +214,10 @@ final class RaftMember implements LogStore.Listener {
     return role instanceof Leader leader && leader.setFollowerAtMemoryLimit(follower, isAtLimit);
   }
 
+  long getRevokedIndex(NodeId follower) {
+    return role instanceof Leader leader ? leader.getRevokedIndex(follower) : Long.MAX_VALUE;
+  }
+
   boolean isMajority(Predicate<NodeId> isCounted) {
     return isMajority(getVoters(), isCounted);
   }

@@ -19,6 +19,7 @@ sealed interface RaftMessage {
   int COMMITTED_ENTRIES = 8;
   int KEEP_ALIVE = 9;
   int KEEP_ALIVE_RESPONSE = 10;
+  int CONDITIONAL_COMMIT = 11;
 
   /**
    * The sender's term; for a pre-vote and its grant, the term of the election that would follow.
@@ -86,6 +87,13 @@ sealed interface RaftMessage {
       return header.term;
     }
   }
+
+  /**
+   * Tells a voter that its own durable copy completes a majority for the entries up to {@code
+   * index}, so that it commits them one round trip before the leader could tell it. Since feature
+   * version 6.
+   */
+  record ConditionalCommit(long term, long index) implements RaftMessage {}
 
   /** Sent in place of a heartbeat when the leader's log starts after the entries that are due. */
   record CheckpointNotice(LeaderHeader header, long baseIndex, long baseTerm)
@@ -187,6 +195,8 @@ sealed interface RaftMessage {
               .writeVarLong(response.term)
               .writeBoolean(response.isPreVote)
               .writeBoolean(response.isGranted);
+      case ConditionalCommit(long term, long index) ->
+          writer.writeByte(CONDITIONAL_COMMIT).writeVarLong(term).writeVarLong(index);
       case KeepAlive(long term) -> writer.writeByte(KEEP_ALIVE).writeVarLong(term);
       case KeepAliveResponse(long term) -> writer.writeByte(KEEP_ALIVE_RESPONSE).writeVarLong(term);
       case TakeOver takeOver -> writer.writeByte(TAKE_OVER).writeVarLong(takeOver.term);
@@ -229,6 +239,7 @@ sealed interface RaftMessage {
               reader.readBoolean(),
               reader.readBoolean(),
               reader.readEnum(DiskSpace.values()));
+      case CONDITIONAL_COMMIT -> new ConditionalCommit(reader.readVarLong(), reader.readVarLong());
       case KEEP_ALIVE -> new KeepAlive(reader.readVarLong());
       case KEEP_ALIVE_RESPONSE -> new KeepAliveResponse(reader.readVarLong());
       case VOTE_REQUEST ->

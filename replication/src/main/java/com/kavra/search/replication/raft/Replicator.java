@@ -46,6 +46,7 @@ final class Replicator {
   private long nextIndex;
   private long matchIndex;
   private long sentCommitIndex;
+  private long conditionalCommitIndex;
   private long sentRound;
   private long acknowledgedRound;
   private long lastContactNanos;
@@ -184,9 +185,26 @@ final class Replicator {
             false);
       }
     }
-    if (!isProbing && canCatchUpFromLog() && getKnownCommitIndex() > sentCommitIndex) {
+    if (!isProbing
+        && canCatchUpFromLog()
+        && getKnownCommitIndex()
+            > Math.max(sentCommitIndex, Math.min(conditionalCommitIndex, matchIndex))) {
       sendAppend(List.of(), false);
     }
+  }
+
+  /** Lets the follower commit the sent entries up to {@code index}, once it has synced them. */
+  void sendConditionalCommit(long index, long minIndex) {
+    long sentIndex = Math.min(index, nextIndex - 1);
+    if (!isProbing && sentIndex >= minIndex && sentIndex > conditionalCommitIndex) {
+      conditionalCommitIndex = sentIndex;
+      context.sendMessage(follower, new RaftMessage.ConditionalCommit(term, sentIndex));
+    }
+  }
+
+  /** Returns the highest index that the follower may have committed by itself. */
+  long getConditionalCommitIndex() {
+    return conditionalCommitIndex;
   }
 
   void receiveResponse(AppendResponse response) {

@@ -2,6 +2,7 @@ package com.kavra.search.replication.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupStatus;
@@ -45,7 +46,8 @@ final class GroupFaultTest {
         .forEach(
             seed -> {
               try {
-                new Scenario(seed).run();
+                new Scenario(seed, FeatureVersion.IMPLICIT).run();
+                new Scenario(seed, FeatureVersion.LATEST).run();
               } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed " + seed + " failed", e);
               }
@@ -65,10 +67,10 @@ final class GroupFaultTest {
     private long nextValue;
     private long lastChangeNumber = 1;
 
-    Scenario(long seed) {
+    Scenario(long seed, FeatureVersion version) {
       ReadBarrierMode mode =
           seed % 8 == 0 ? ReadBarrierMode.READ_INDEX : ReadBarrierMode.LEADERLESS;
-      group = new SimulatedGroup(seed, 3, NODE_COUNT, mode);
+      group = new SimulatedGroup(seed, 3, NODE_COUNT, mode).setFeatureVersion(version);
       hasLearners = seed % 3 != 0;
       simulator = group.simulator;
       random = simulator.getRandom();

@@ -2,6 +2,7 @@ package com.kavra.search.replication.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.OutcomeUnknownException;
@@ -30,7 +31,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class GroupReplicaTest {
   private static final String BARRIER_MESSAGE = GroupMessages.APPLIED_INDEXES.name();
 
-  private final SimulatedGroup group = new SimulatedGroup(1, 3, 4, ReadBarrierMode.LEADERLESS);
+  private final SimulatedGroup group =
+      new SimulatedGroup(1, 3, 4, ReadBarrierMode.LEADERLESS)
+          .setFeatureVersion(FeatureVersion.LATEST);
   private final Simulator simulator = group.simulator;
   private final Node leader = group.waitUntilSettled();
   private final Node follower = group.nodes.get(1);
@@ -252,16 +255,98 @@ final class GroupReplicaTest {
   }
 
   @Test
-  void stopsHedgingOnANetworkThatIsAlwaysSlow() {
-
+  void asksEachPeerOnceOnASlowNetworkAndWaitsOnlyForTheFasterOne() {
     group.network.setMinDelay(Duration.ofMillis(5));
-    AtomicInteger questionCount = new AtomicInteger();
-    group.network.addListener(
-        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
     for (int i = 0; i < 200; i++) {
       simulator.waitFor(follower.getGroup().awaitReadBarrier());
     }
-    assertThat(questionCount.get()).isBetween(200, 240);
+    AtomicInteger questionCount = new AtomicInteger();
+    group.network.addListener(
+        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
+    for (Node silentPeer : List.of(leader, otherFollower, leader)) {
+      Hold questions =
+          group.network.holdMessages(
+              it ->
+                  it.typeName().equals(BARRIER_MESSAGE)
+                      && it.toHost().equals(silentPeer.getHost()));
+      CompletableFuture<Void> barrier = follower.getGroup().awaitReadBarrier();
+      simulator.runFor(Duration.ofMillis(13));
+      assertThat(barrier).isCompleted();
+      questions.stopHolding();
+    }
+    assertThat(questionCount).hasValue(6);
+  }
+
+  @Test
+  void passesARoundWithTheAnswerToALaterOne() {
+    Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));
+    CompletableFuture<Void> first = follower.getGroup().awaitReadBarrier();
+    simulator.runFor(Duration.ofMillis(20));
+    questions.stopHolding();
+
+    simulator.waitFor(follower.getGroup().awaitReadBarrier());
+
+    assertThat(first).isCompleted();
+  }
+
+  /** One hop takes 10 to 11 ms, and a sync up to 3 ms. */
+  @ParameterizedTest
+  @CsvSource({"V5, 40, 52", "V6, 20, 30"})
+  void acknowledgesAfterOneRoundTripFromFeatureVersion6(
+      FeatureVersion version, long minMillis, long maxMillis) {
+    group.setFeatureVersion(version);
+    group.network.setMinDelay(Duration.ofMillis(10));
+    for (int value = 0; value < 20; value++) {
+      long startNanos = simulator.getNowNanos();
+      simulator.waitFor(leader.append(value));
+      assertThat(Duration.ofNanos(simulator.getNowNanos() - startNanos).toMillis())
+          .isBetween(minMillis, maxMillis);
+    }
+  }
+
+  @Test
+  void followerCommitsNothingThatOnlyItHasSynced() {
+    group.network.cutBothWays(leader.getHost(), otherFollower.getHost());
+    leader.process.blockDisk();
+    leader.append(7);
+    simulator.runFor(Duration.ofMillis(300));
+    assertThat(follower.stateMachine.getPublishedValues()).isEmpty();
+  }
+
+  @Test
+  void followerCommitsNothingThatOnlyTheLeaderHasSynced() {
+    group.network.cutBothWays(leader.getHost(), otherFollower.getHost());
+    follower.process.blockDisk();
+    leader.append(7);
+    simulator.runFor(Duration.ofMillis(300));
+    assertThat(follower.stateMachine.getPublishedValues()).isEmpty();
+  }
+
+  /** The follower commits and reports the entry, and its next read index precedes that entry. */
+  @Test
+  void countsNoReportThatARestartedFollowerMayHaveForgotten() {
+    otherFollower.process.crash();
+    Hold responses =
+        group.network.holdMessages(
+            it -> it.typeName().equals("raft.message") && it.toHost().equals(leader.getHost()));
+    CompletableFuture<Integer> result = leader.append(7);
+    simulator.runFor(Duration.ofMillis(20));
+    assertThat(follower.stateMachine.getPublishedValues()).containsExactly(7L);
+    assertThat(leader.stateMachine.getPublishedValues()).isEmpty();
+    CompletableFuture<Long> readIndex = follower.log.requestReadIndex();
+    simulator.runFor(Duration.ofMillis(20));
+    Hold reports =
+        group.network.holdMessages(it -> it.typeName().equals(GroupMessages.PROGRESS.name()));
+
+    responses.release();
+    simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(simulator.waitFor(readIndex)).isLessThan(follower.getGroup().getAppliedIndex());
+    assertThat(leader.stateMachine.getPublishedValues()).containsExactly(7L);
+    assertThat(result).isNotDone();
+    reports.release();
+    simulator.runFor(Duration.ofMillis(20));
+    assertThat(result).isCompletedWithValue(0);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupConfig;
 import com.kavra.search.replication.GroupId;
@@ -27,6 +28,7 @@ final class SimulatedGroup {
   final SimulatedNetwork network;
   final List<Node> nodes = new ArrayList<>();
   Duration readQueueDelay = Duration.ZERO;
+  private FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private final List<NodeId> founders;
   private final ReplicationSettings settings;
 
@@ -73,6 +75,7 @@ final class SimulatedGroup {
               () -> readQueueDelay.toNanos(),
               settings,
               HeapAccounts.createForProcess().appliedEntries);
+      service.setFeatureVersion(featureVersion);
       opening = service.openGroup(config, stateMachine, process.createSerialExecutor());
     }
 
@@ -107,6 +110,13 @@ final class SimulatedGroup {
             1 << 20);
     IntStream.range(0, nodeCount).forEach(number -> nodes.add(new Node(number)));
     nodes.forEach(Node::start);
+  }
+
+  /** Sets the version of the running nodes, and of those that start later. */
+  SimulatedGroup setFeatureVersion(FeatureVersion version) {
+    featureVersion = version;
+    nodes.forEach(node -> node.service.setFeatureVersion(version));
+    return this;
   }
 
   Optional<Node> findLeader() {

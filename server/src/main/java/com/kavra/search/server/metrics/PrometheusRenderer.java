@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.kavra.search.cluster.NodeRelease;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.scheduler.DurationHistogram;
 import com.kavra.search.scheduler.memory.HeapAccount;
 import com.kavra.search.server.metrics.NodeStatistics.Cache;
@@ -29,6 +30,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -55,6 +57,7 @@ final class PrometheusRenderer {
     renderer.addNode(statistics);
     renderer.addVersions(map);
     renderer.addResources(resources);
+    renderer.addPhases(resources.phaseTimes());
     renderer.addReplicas(statistics.replicas());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -116,6 +119,17 @@ final class PrometheusRenderer {
         .addGauge("parts", "Points in time with a part here", usage -> usage.partCount())
         .addGauge("heap_bytes", "Replaced data on the heap", usage -> usage.retainedHeapBytes())
         .addGauge("disk_bytes", "Replaced files", usage -> usage.retainedDiskBytes());
+  }
+
+  private void addPhases(PhaseTimes times) {
+    Map<Labels, DurationHistogram> series = new LinkedHashMap<>();
+    times
+        .getHistograms()
+        .forEach(
+            (phase, histogram) ->
+                series.put(Labels.of("phase", phase.name().toLowerCase(Locale.ROOT)), histogram));
+    new Family<>("kavra_replication_", series)
+        .addHistogram("phase_seconds", "Phases of read barriers and writes", Histogram::copyOf);
   }
 
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {

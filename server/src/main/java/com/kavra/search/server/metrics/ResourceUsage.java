@@ -1,13 +1,18 @@
 package com.kavra.search.server.metrics;
 
 import com.kavra.search.cluster.search.pointintime.PointInTimeUsage;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 
-/** What a node can run out of, besides disk. Only {@code /metrics} reports it. */
+/**
+ * What a node can run out of, besides disk, and its phase times. Only {@code /metrics} reports
+ * them.
+ */
 record ResourceUsage(
     HeapAccounts heap,
     PointInTimeUsage pointsInTime,
     long httpConnectionCount,
     long openFileCount,
     long maxFileCount,
-    SecurityStatus security) {}
+    SecurityStatus security,
+    PhaseTimes phaseTimes) {}

@@ -54,7 +54,8 @@ public record StatisticsCollector(
         responseCounts.getOpenConnectionCount(),
         system.getOpenFileDescriptorCount(),
         system.getMaxFileDescriptorCount(),
-        securityStatus.get());
+        securityStatus.get(),
+        shards.getPhaseTimes());
   }
 
   NodeStatistics collectStatistics() {

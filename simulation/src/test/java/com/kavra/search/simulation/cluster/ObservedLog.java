@@ -41,6 +41,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public long getRevokedIndex(NodeId follower) {
+    return log.getRevokedIndex(follower);
+  }
+
+  @Override
   public CompletableFuture<Long> requestReadIndex() {
     return log.requestReadIndex();
   }

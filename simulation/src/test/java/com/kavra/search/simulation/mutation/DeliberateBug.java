@@ -7,8 +7,8 @@ enum DeliberateBug {
   ACKNOWLEDGE_BEFORE_QUORUM_APPLIED(
       new Edit(
           "replication.group.leader.GroupLeader",
-          "pendingAppends.acknowledge(quorumAppliedIndex)",
-          "pendingAppends.acknowledge(appliedLog.getIndex())")),
+          "pendingAppends.acknowledge(quorumAppliedIndex,",
+          "pendingAppends.acknowledge(appliedLog.getIndex(),")),
   SKIP_THE_READ_BARRIER(
       new Edit(
           "replication.group.GroupReplica",

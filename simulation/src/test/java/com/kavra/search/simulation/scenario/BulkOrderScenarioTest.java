@@ -22,6 +22,7 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.document.WriteResult;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.SimulatedProcess;
@@ -307,7 +308,7 @@ final class BulkOrderScenarioTest {
     SerialExecutor executor = process.createSerialExecutor();
     return new WriteCoordinator(
         heap,
-        new ShardClient(transport, mapSource, executor),
+        new ShardClient(transport, mapSource, executor, new PhaseTimes()),
         mapSource,
         NodeClient.connectToController(cluster).getAdmin(),
         NodeClient.connectToController(cluster).getSearchService(),

@@ -15,6 +15,7 @@ import com.kavra.search.cluster.write.WriteSettings;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
@@ -89,7 +90,11 @@ final class CoordinatorExceptionScenarioTest {
             ClusterMapSource.class, controller.node().getClusterNode().getMapSource(), executor);
     return new WriteCoordinator(
         HeapAccounts.createForProcess(),
-        new ShardClient(injectException(Transport.class, transport, executor), mapSource, executor),
+        new ShardClient(
+            injectException(Transport.class, transport, executor),
+            mapSource,
+            executor,
+            new PhaseTimes()),
         mapSource,
         injectException(ClusterAdmin.class, controller.getAdmin(), executor),
         controller.getSearchService(),

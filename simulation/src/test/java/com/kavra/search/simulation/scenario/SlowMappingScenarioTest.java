@@ -19,6 +19,7 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.document.WriteRequest;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.replication.simulated.SimulatedProcess;
 import com.kavra.search.replication.simulated.Simulator;
@@ -155,7 +156,7 @@ final class SlowMappingScenarioTest {
             });
     return new WriteCoordinator(
         HeapAccounts.createForProcess(),
-        new ShardClient(transport, mapSource, executor),
+        new ShardClient(transport, mapSource, executor, new PhaseTimes()),
         mapSource,
         client.getAdmin(),
         client.getSearchService(),

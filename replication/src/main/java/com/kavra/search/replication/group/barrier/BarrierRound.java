@@ -1,7 +1,6 @@
 package com.kavra.search.replication.group.barrier;
 
 import com.kavra.search.model.NodeId;
-import com.kavra.search.replication.group.state.GroupMessages;
 import com.kavra.search.replication.group.state.VoterState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,8 @@ final class BarrierRound {
   private final long[] answers;
 
   private boolean hasFailedAnswer;
+  private long majorityNanos;
+  private int answerCount;
 
   BarrierRound(
       CompletableFuture<Void> future, VoterState voters, NodeId localNode, long startNanos) {
@@ -38,7 +39,9 @@ final class BarrierRound {
     int localPosition = voters.current().indexOf(localNode);
     if (localPosition >= 0) {
       answers[localPosition] = 0;
+      answerCount = 1;
     }
+    majorityNanos = startNanos;
   }
 
   CompletableFuture<Void> getFuture() {
@@ -51,6 +54,15 @@ final class BarrierRound {
 
   long getStartNanos() {
     return startNanos;
+  }
+
+  /** Returns when a majority had answered, once {@link #hasMajority} is true. */
+  long getMajorityNanos() {
+    return majorityNanos;
+  }
+
+  boolean hasMajority() {
+    return answerCount >= voters.getMajoritySize();
   }
 
   /** Marks as asked, and returns, just enough voters for a majority, {@code preferred} first. */
@@ -75,10 +87,25 @@ final class BarrierRound {
     return isFirst;
   }
 
-  /** Records an answer. A peer that gave {@link GroupMessages#NO_INDEX} may be asked again. */
-  void recordAnswer(NodeId peer, long appliedIndex) {
-    answers[voters.current().indexOf(peer)] =
-        appliedIndex == GroupMessages.NO_INDEX ? NOT_ASKED : appliedIndex;
+  /** Records that {@code peer} has no answer. It may be asked again. */
+  void recordFailure(NodeId peer) {
+    int position = voters.current().indexOf(peer);
+    if (answers[position] == ASKED) {
+      answers[position] = NOT_ASKED;
+    }
+  }
+
+  /**
+   * Records the answer to a question of this round or of a later one, unless it has one already.
+   */
+  void recordAnswer(NodeId peer, long appliedIndex, long nowNanos) {
+    int position = voters.current().indexOf(peer);
+    if (position >= 0 && answers[position] < 0) {
+      answers[position] = appliedIndex;
+      if (++answerCount == voters.getMajoritySize()) {
+        majorityNanos = nowNanos;
+      }
+    }
   }
 
   long getAnswer(NodeId peer) {

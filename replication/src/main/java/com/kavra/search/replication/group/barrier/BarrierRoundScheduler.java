@@ -2,6 +2,7 @@ package com.kavra.search.replication.group.barrier;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.group.state.GroupMessages;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
@@ -27,6 +28,7 @@ public final class BarrierRoundScheduler {
   private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
   private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
+  private static final Duration CHECK_INTERVAL = Duration.ofNanos(MIN_HEDGE_DELAY_NANOS);
   private static final int MEDIAN_STEP_DIVISOR = 32;
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
@@ -39,6 +41,7 @@ public final class BarrierRoundScheduler {
   private final SerialExecutor timerExecutor;
   private final LongSupplier readQueueDelayNanos;
   private final long maxIntervalNanos;
+  private final PhaseTimes phaseTimes;
 
   // Guarded by this.
   private List<LeaderlessBarrier> waitingBarriers = new ArrayList<>();
@@ -55,12 +58,30 @@ public final class BarrierRoundScheduler {
       Transport transport,
       SerialExecutor timerExecutor,
       LongSupplier readQueueDelayNanos,
-      Duration maxInterval) {
+      Duration maxInterval,
+      PhaseTimes phaseTimes) {
+    this.phaseTimes = phaseTimes;
     this.transport = transport;
     this.timerExecutor = timerExecutor;
     this.readQueueDelayNanos = readQueueDelayNanos;
     this.maxIntervalNanos = maxInterval.toNanos();
     this.lastStartNanos = timerExecutor.getMonotonicNanos() - maxIntervalNanos;
+  }
+
+  PhaseTimes getPhaseTimes() {
+    return phaseTimes;
+  }
+
+  long getMonotonicNanos() {
+    return timerExecutor.getMonotonicNanos();
+  }
+
+  /**
+   * Returns whether a hedge would wait longer than its minimum delay. A voter then asks all its
+   * peers at once, and the fastest majority passes the round.
+   */
+  boolean isNetworkSlow() {
+    return computeHedgeDelayNanos() > MIN_HEDGE_DELAY_NANOS;
   }
 
   /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
@@ -114,8 +135,7 @@ public final class BarrierRoundScheduler {
     activeBarriers.addAll(barriers);
     activationCount++;
     if (scheduledCheck == null && !activeBarriers.isEmpty()) {
-      scheduledCheck =
-          timerExecutor.schedule(Duration.ofNanos(computeHedgeDelayNanos()), this::checkRounds);
+      scheduledCheck = timerExecutor.schedule(CHECK_INTERVAL, this::checkRounds);
     }
   }
 

@@ -2,6 +2,8 @@ package com.kavra.search.replication.group.barrier;
 
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.replication.group.barrier.BarrierRoundScheduler.Question;
 import com.kavra.search.replication.group.state.GroupMessages;
@@ -20,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * the reader arrived. Every acknowledged entry was applied by a majority (I2), and two majorities
  * share a voter, so the replica then has every acknowledged entry (I5).
  *
- * <p>A reader never joins a round that was already sent. A round asks just enough peers, and the
- * rest only if those fail or are slow. It starts again if the voters change while it waits.
+ * <p>A reader never joins a round that was already sent. On a fast network a round asks just enough
+ * peers, and the rest only if those fail or are slow. On a slow one a voter asks all. It starts
+ * again if the voters change while it waits.
  *
  * <p>Thread-safe. Futures are completed, and messages sent, outside the lock.
  */
@@ -51,6 +54,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
   // Guarded by this.
   private final List<BarrierRound> rounds = new ArrayList<>();
   private @Nullable CompletableFuture<Void> unsentFuture;
+  private long unsentStartNanos;
   private int unsentWaiterCount;
   private int lastWaiterCount;
   private boolean isStartDeferred;
@@ -92,6 +96,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
       }
       future = new CompletableFuture<>();
       unsentFuture = future;
+      unsentStartNanos = scheduler.getMonotonicNanos();
       isUnderLoad = lastWaiterCount > 1 || rounds.size() > (isLearner ? 0 : 1);
     }
     scheduler.requestRound(this, isUnderLoad, isLearner);
@@ -115,7 +120,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
         }
       }
     }
-    passedRounds.forEach(round -> round.getFuture().complete(null));
+    passedRounds.forEach(this::passRound);
     outdatedRounds.forEach(this::restartRound);
   }
 
@@ -133,7 +138,12 @@ public final class LeaderlessBarrier implements ReadBarrier {
       lastWaiterCount = unsentWaiterCount;
       unsentWaiterCount = 0;
       rounds.add(round);
-      List<NodeId> peers = round.selectFirstPeers(preferredPeer);
+      scheduler.getPhaseTimes().recordDuration(Phase.BARRIER_START, nowNanos - unsentStartNanos);
+      // The few voters answer every learner, which therefore never asks more than it needs.
+      List<NodeId> peers =
+          scheduler.isNetworkSlow() && round.getVoters().current().contains(localNode)
+              ? round.selectRemainingPeers()
+              : round.selectFirstPeers(preferredPeer);
       addQuestions(round, peers, questions);
       needsNoPeer = peers.isEmpty();
     }
@@ -146,15 +156,24 @@ public final class LeaderlessBarrier implements ReadBarrier {
   void recordAnswer(Question question, long appliedIndex, List<Question> questions) {
     BarrierRound round = question.round();
     synchronized (this) {
-      if (!rounds.contains(round)) {
+      int roundIndex = rounds.indexOf(round);
+      if (roundIndex < 0) {
         return;
       }
-      if (appliedIndex == GroupMessages.NO_INDEX && round.markFirstFailure()) {
-        addQuestions(round, round.selectRemainingPeers(), questions);
-      }
-      round.recordAnswer(question.peer(), appliedIndex);
-      if (appliedIndex != GroupMessages.NO_INDEX) {
-        preferredPeer = question.peer();
+      if (appliedIndex == GroupMessages.NO_INDEX) {
+        if (round.markFirstFailure()) {
+          addQuestions(round, round.selectRemainingPeers(), questions);
+        }
+        round.recordFailure(question.peer());
+      } else {
+        if (!round.hasMajority()) {
+          preferredPeer = question.peer();
+        }
+        // The question was sent after the readers of the earlier rounds had arrived, too.
+        long nowNanos = scheduler.getMonotonicNanos();
+        for (BarrierRound servedRound : rounds.subList(0, roundIndex + 1)) {
+          servedRound.recordAnswer(question.peer(), appliedIndex, nowNanos);
+        }
       }
     }
     onPublished();
@@ -200,6 +219,14 @@ public final class LeaderlessBarrier implements ReadBarrier {
       startRound(nowNanos, questions);
     }
     return hasRounds || hasDeferredRound;
+  }
+
+  private void passRound(BarrierRound round) {
+    PhaseTimes times = scheduler.getPhaseTimes();
+    times.recordDuration(Phase.BARRIER_ANSWER, round.getMajorityNanos() - round.getStartNanos());
+    times.recordDuration(
+        Phase.BARRIER_APPLY, scheduler.getMonotonicNanos() - round.getMajorityNanos());
+    round.getFuture().complete(null);
   }
 
   private boolean isStalled(long appliedIndex, long nowNanos) {

@@ -10,13 +10,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * Computes the quorum-applied index (I2) from the followers' reports.
  *
  * <p>A report stays true when its sender restarts, because a restarted replica answers no read
- * barrier until it is past everything that was committed before.
+ * barrier until it is past everything that was committed before. The exception is a report of an
+ * entry that the leader had yet to commit: see {@code ReplicatedLog#getRevokedIndex}.
  *
  * <p>Confined to the group's executor.
  */
@@ -27,9 +29,11 @@ final class AcknowledgementTracker {
 
   private final NodeId localNode;
   private final Map<NodeId, Report> reports = new TreeMap<>();
+  private final ToLongFunction<NodeId> revokedIndexes;
   private long quorumAppliedIndex;
 
-  AcknowledgementTracker(NodeId localNode) {
+  AcknowledgementTracker(NodeId localNode, ToLongFunction<NodeId> revokedIndexes) {
+    this.revokedIndexes = revokedIndexes;
     this.localNode = localNode;
   }
 
@@ -80,6 +84,18 @@ final class AcknowledgementTracker {
     return computeMajorityIndex(voters, /* localIndex= */ 0) >= 0;
   }
 
+  /** Returns whether a follower has reported {@code index}, and only a later report would count. */
+  boolean hasRevokedReport(long index) {
+    return reports.keySet().stream()
+        .anyMatch(
+            follower -> getReportedIndex(follower) >= index && getCountedIndex(follower) < index);
+  }
+
+  private long getCountedIndex(NodeId follower) {
+    long index = getReportedIndex(follower);
+    return index > revokedIndexes.applyAsLong(follower) ? index : Math.min(index, 0);
+  }
+
   private long computeMajorityIndex(List<NodeId> voters, long localIndex) {
     if (voters.isEmpty()) {
       return 0;
@@ -87,7 +103,7 @@ final class AcknowledgementTracker {
     long[] indexes = new long[voters.size()];
     for (int i = 0; i < indexes.length; i++) {
       NodeId voter = voters.get(i);
-      indexes[i] = voter.equals(localNode) ? localIndex : getReportedIndex(voter);
+      indexes[i] = voter.equals(localNode) ? localIndex : getCountedIndex(voter);
     }
     Arrays.sort(indexes);
     return indexes[(indexes.length - 1) / 2];

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a replica does during one term as leader: appends commands, acknowledges them when they are
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Confined to the group's executor.
  */
 public final class GroupLeader<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupLeader.class);
+
   /** Covers the stop of a node of feature version 3, and its warm-up. */
   private final GroupContext context;
 
@@ -33,7 +37,7 @@ public final class GroupLeader<R> {
 
   private final AppliedLog appliedLog;
   private final AcknowledgementTracker tracker;
-  private final PendingAppends<R> pendingAppends = new PendingAppends<>();
+  private final PendingAppends<R> pendingAppends;
   private final VoterChanger voterChanger;
   private @Nullable VoterState announcedVoters;
   private boolean hasEnded;
@@ -52,6 +56,7 @@ public final class GroupLeader<R> {
 
     this.appliedLog = appliedLog;
     this.tracker = tracker;
+    this.pendingAppends = new PendingAppends<>(context.phaseTimes());
     this.voterChanger = new VoterChanger(context, log, term, tracker, this::advance);
   }
 
@@ -103,7 +108,7 @@ public final class GroupLeader<R> {
   /** Records the result of a command that this leader appended. */
   public void recordResult(long index, R result) {
     if (!hasSkippedCommands) {
-      pendingAppends.recordResult(index, result);
+      pendingAppends.recordResult(index, result, context.getMonotonicNanos());
     }
   }
 
@@ -128,8 +133,23 @@ public final class GroupLeader<R> {
       return;
     }
     long quorumAppliedIndex = tracker.computeQuorumAppliedIndex(appliedLog.getPublishedState());
-    pendingAppends.acknowledge(quorumAppliedIndex);
+    pendingAppends.acknowledge(quorumAppliedIndex, context.getMonotonicNanos());
     voterChanger.advance(appliedLog, quorumAppliedIndex);
+    long appliedIndex = appliedLog.getIndex();
+    if (quorumAppliedIndex < appliedIndex
+        && tracker.hasRevokedReport(appliedIndex)
+        && log.getLastPosition().index() == appliedIndex) {
+      tryAppendNoOp();
+    }
+  }
+
+  /** Gives the followers a later index to report. After a refusal, the next tick tries again. */
+  private void tryAppendNoOp() {
+    try {
+      log.append(term, GroupRecord.createNoOp().encode());
+    } catch (RefusedException e) {
+      LOGGER.debug("The log of {} refused a no-op record", context.groupId(), e);
+    }
   }
 
   /**

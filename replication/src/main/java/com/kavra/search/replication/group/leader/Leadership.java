@@ -58,7 +58,7 @@ public final class Leadership<R> {
     this.appliedLog = appliedLog;
     this.isApplyBlocked = isApplyBlocked;
     this.failureHandler = failureHandler;
-    tracker = new AcknowledgementTracker(context.getLocalNode());
+    tracker = new AcknowledgementTracker(context.getLocalNode(), log::getRevokedIndex);
     lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
   }
 

@@ -1,6 +1,8 @@
 package com.kavra.search.replication.group.leader;
 
 import com.kavra.search.replication.OutcomeUnknownException;
+import com.kavra.search.replication.PhaseTimes;
+import com.kavra.search.replication.PhaseTimes.Phase;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +27,12 @@ final class PendingAppends<R> {
   private record Unapplied<R>(CompletableFuture<R> future, int sizeBytes, long startNanos) {}
 
   private record Applied<T>(
-      CompletableFuture<T> future, long index, @Nullable T result, int sizeBytes, long startNanos) {
+      CompletableFuture<T> future,
+      long index,
+      @Nullable T result,
+      int sizeBytes,
+      long startNanos,
+      long appliedNanos) {
     void complete() {
       future.complete(result);
     }
@@ -33,7 +40,12 @@ final class PendingAppends<R> {
 
   private final Deque<Unapplied<R>> unapplied = new ArrayDeque<>();
   private final Deque<Applied<?>> applied = new ArrayDeque<>();
+  private final PhaseTimes phaseTimes;
   private long pendingBytes;
+
+  PendingAppends(PhaseTimes phaseTimes) {
+    this.phaseTimes = phaseTimes;
+  }
 
   boolean isFull() {
     return pendingBytes >= MAX_BYTES || unapplied.size() + applied.size() >= MAX_COUNT;
@@ -53,21 +65,24 @@ final class PendingAppends<R> {
   /** Adds a waiter for {@code index}, which is the last applied index. */
   CompletableFuture<Void> addWaiter(long index, long nowNanos) {
     CompletableFuture<Void> future = new CompletableFuture<>();
-    applied.add(new Applied<>(future, index, null, 0, nowNanos));
+    applied.add(new Applied<>(future, index, null, 0, nowNanos, nowNanos));
     return future;
   }
 
   /** Records the result of the oldest unapplied command. */
-  void recordResult(long index, R result) {
+  void recordResult(long index, R result, long nowNanos) {
     Unapplied<R> command = unapplied.remove();
+    phaseTimes.recordDuration(Phase.ENTRY_COMMIT, nowNanos - command.startNanos);
     applied.add(
-        new Applied<>(command.future, index, result, command.sizeBytes, command.startNanos));
+        new Applied<>(
+            command.future, index, result, command.sizeBytes, command.startNanos, nowNanos));
   }
 
-  void acknowledge(long quorumAppliedIndex) {
+  void acknowledge(long quorumAppliedIndex, long nowNanos) {
     while (!applied.isEmpty() && applied.element().index <= quorumAppliedIndex) {
       Applied<?> entry = applied.remove();
       pendingBytes -= entry.sizeBytes;
+      phaseTimes.recordDuration(Phase.ENTRY_QUORUM, nowNanos - entry.appliedNanos);
       entry.complete();
     }
   }

@@ -3,6 +3,7 @@ package com.kavra.search.replication.group.state;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.GroupId;
+import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.replication.ReplicationSettings;
 import com.kavra.search.replication.files.FileTransfer;
 import com.kavra.search.scheduler.SerialExecutor;
@@ -24,7 +25,8 @@ public record GroupContext(
     ApplyBudget applyBudget,
     ReplicationSettings settings,
     Supplier<FeatureVersion> featureVersion,
-    Predicate<NodeId> isSuperseded) {
+    Predicate<NodeId> isSuperseded,
+    PhaseTimes phaseTimes) {
 
   public static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 

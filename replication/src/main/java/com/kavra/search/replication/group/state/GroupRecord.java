@@ -18,6 +18,11 @@ public sealed interface GroupRecord {
   byte ELECTION_V1 = 4;
   byte FORCED_RECOVERY_V1 = 5;
 
+  /** Returns a record without an effect: no {@link Voters} record has its index. */
+  static GroupRecord createNoOp() {
+    return new VotersConfirmed(Long.MAX_VALUE);
+  }
+
   /** A command for the state machine. */
   record Command(byte[] command) implements GroupRecord {}
 
