@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.transport.MessageType;
@@ -11,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,12 +64,24 @@ public final class DeletionReserve {
                 CompletableFuture.supplyAsync(this::releaseIfFull, environment.fileExecutor()));
   }
 
-  void enable(long diskReserveBytes) {
-    this.diskReserveBytes = diskReserveBytes;
+  /** Writes the file at the first call, because the disk of a new node may fill within a second. */
+  void enable(long diskReserveBytes, Executor fileExecutor) {
+    if (this.diskReserveBytes != diskReserveBytes) {
+      this.diskReserveBytes = diskReserveBytes;
+      fileExecutor.execute(this::tryAllocate);
+    }
+  }
+
+  private void tryAllocate() {
+    try {
+      allocateIfMissing(Files.getFileStore(requireNonNull(path.getParent())).getUsableSpace());
+    } catch (IOException e) {
+      LOGGER.debug("Cannot write {}; the next disk epoch tries again", path, e);
+    }
   }
 
   /** Writes the file if it is missing, and {@code freeBytes} is twice the disk reserve. Blocks. */
-  void allocateIfMissing(long freeBytes) throws IOException {
+  synchronized void allocateIfMissing(long freeBytes) throws IOException {
     long sizeBytes = diskReserveBytes / DISK_RESERVE_DIVISOR;
     if (sizeBytes == 0
         || freeBytes < 2 * diskReserveBytes

@@ -234,7 +234,7 @@ public final class MembershipService {
     ClusterMap oldMap = previousMap;
     previousMap = map;
     updateAddresses(oldMap, map);
-    directory.getDeletionReserve().enable(diskReserveBytes);
+    directory.getDeletionReserve().enable(diskReserveBytes, environment.fileExecutor());
     if (map.findNode(localNode.id()) != null) {
 
       deleteQuarantineIfReplaced(map);

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks with less free space than the reserve, which is 16 KiB in the simulation. */
 @ParameterizedClass(name = "seed {0}")
-@ValueSource(longs = {1, 2})
+@ValueSource(longs = {1, 2, 3})
 final class DiskSpaceScenarioTest {
   private final SingleShardScenario scenario;
   private final SimulatedCluster cluster;
