@@ -39,7 +39,7 @@ final class WaveScenarioTest {
   void takesTwoRoundTrips(FeatureVersion version, long expectedCount) {
     startCluster(version);
 
-    long[] counts = LongStream.generate(this::countRoundTrips).limit(40).sorted().toArray();
+    long[] counts = LongStream.generate(this::countRoundTrips).limit(200).sorted().toArray();
 
     assertThat(counts[counts.length / 2]).isEqualTo(expectedCount);
     assertThat(counts[counts.length * 3 / 4]).isEqualTo(expectedCount);
