@@ -13,7 +13,15 @@ A node that finds its disk rolled back also keeps the shards that it led alone i
 **Cost.** After a reboot, a shard with one copy waits for the metadata group's majority, and for up to two more elections of 0.4 to 0.8 s. A sole metadata voter waits for its seeds, and logs which.
 At first its `/_ready` answered 200 meanwhile. `HealthView` now makes it `unavailable`, and names the seeds as the cause.
 
-**Open.** A one-node disk whose `cluster.seeds` names no other node equals that of a real one-node cluster, which must serve.
-Without a reboot the record in shared memory shows the rollback, but a real one-node cluster may be restored from a copy too, so it is not used.
+**Without seeds.** Such a disk still served alone, even if shared memory showed the rollback, because a real one-node cluster may be restored from a copy too. That restore loses writes as well,
+so it now needs the operator's consent. `EpochRecord` keeps the last durable disk epoch in shared memory. If a sole metadata voter's disk lacks that epoch, the node refuses to start, or with other seeds
+never leads alone. The record then stays unchanged, so a restart does not erase it. The operator deletes it, or runs a recovery.
 
-**Test.** `SoleVoterRollbackScenarioTest`. `formerOneNodeClusterWithoutSeedsLosesNoWrite` is expected to fail.
+| Option | Why not |
+|---|---|
+| The records of the logs | They are compared only after the start, and also differ from a log that is damaged, created again, or has run under another release. |
+| A configuration key as the override | It would stay in the file, and accept the next rollback too. |
+
+**Open.** After a reboot, or in another directory, nothing distinguishes the disk from that of a real one-node cluster, which must serve. The epoch advances once a second, so a copy of a running node from its last second is not noticed.
+
+**Test.** `SoleVoterRollbackScenarioTest`. `rebootedFormerOneNodeClusterWithoutSeedsLosesNoWrite` is expected to fail.

@@ -67,6 +67,7 @@ public final class DataDirectory {
   private final List<NodeId> initiallyExpelledNodes;
   private final DeletionReserve deletionReserve;
   private volatile long freeBytes = Long.MAX_VALUE;
+  private volatile EpochRecord epochRecord = EpochRecord.NONE;
   private int nextEpochFile;
 
   private DataDirectory(Path root) {
@@ -142,6 +143,32 @@ public final class DataDirectory {
             ? createFirstMap(node.toNodeInfo(newNodeId), foundingVersion, random)
             : ClusterMap.EMPTY);
     return new DataDirectory(root);
+  }
+
+  /**
+   * Compares this directory with its {@link EpochRecord} in {@code recordDirectory}, and keeps that
+   * record from now on. Call it before the node starts.
+   *
+   * @throws IOException if the directory of a sole voter was rolled back, and {@code seeds} names
+   *     no other node
+   */
+  public void openEpochRecord(Path recordDirectory, List<InetSocketAddress> seeds)
+      throws IOException {
+    ClusterMap map = getInitialMap();
+    NodeInfo node = map.findNode(getNodeId());
+    boolean isSoleVoter =
+        node != null && map.getMetadataGroup().getVotersAndJoiners().equals(List.of(getNodeId()));
+    epochRecord = EpochRecord.open(recordDirectory, initialEpochs.history(), isSoleVoter);
+    String message = epochRecord.findRollbackMessage();
+    if (message != null
+        && node != null
+        && seeds.stream().allMatch(node.getTransportAddress()::equals)) {
+      throw new IOException(message);
+    }
+  }
+
+  EpochRecord getEpochRecord() {
+    return epochRecord;
   }
 
   public NodeId getNodeId() {
@@ -285,6 +312,7 @@ public final class DataDirectory {
   void writeEpochs(StoredEpochs epochs) {
     getEpochFile(root.resolve(MEMBER), nextEpochFile).overwrite(epochs);
     nextEpochFile = (nextEpochFile + 1) % EPOCH_FILE_COUNT;
+    epochRecord.recordEpoch(epochs.history().getCurrentEpoch());
     try {
       freeBytes = Files.getFileStore(root).getUsableSpace();
       deletionReserve.allocateIfMissing(freeBytes);

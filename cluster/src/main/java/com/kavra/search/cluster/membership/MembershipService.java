@@ -92,7 +92,9 @@ public final class MembershipService {
             host.getDurableIndexes(),
             new EpochListener(),
             syncTimeListener);
-    soleVoterCheck = new SoleVoterCheck(environment, mapExchange, host, epochMonitor, seeds);
+    soleVoterCheck =
+        new SoleVoterCheck(
+            environment, mapExchange, host, epochMonitor, directory.getEpochRecord(), seeds);
     host.setSoleVoterCheck(soleVoterCheck::mayLeadAlone);
     reconciler =
         new ReplicaReconciler(environment, directory, localMap, mapExchange, host, epochMonitor);
@@ -174,6 +176,7 @@ public final class MembershipService {
   /** Records that this process takes part in a recovery, whose lost nodes may be its seeds. */
   public void recordRecovery() {
     soleVoterCheck.skipSeeds();
+    directory.getEpochRecord().acceptRollback();
   }
 
   /** Deletes a replica that the local map does not list, while no metadata group exists. */

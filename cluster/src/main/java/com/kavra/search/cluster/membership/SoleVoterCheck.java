@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * Decides whether a replica may lead if its log has no other voter, and cannot be proven current
  * (I11). Its disk may be from before the group grew. So a shard needs a map that was confirmed
  * since this start, and the metadata group needs the map of each seed. Every other voter in that
- * map must have confirmed this disk. Thread-safe.
+ * map must have confirmed this disk. A disk whose {@link EpochRecord} shows a rollback never leads
+ * alone. Thread-safe.
  */
 final class SoleVoterCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(SoleVoterCheck.class);
@@ -31,6 +33,8 @@ final class SoleVoterCheck {
   private final MapExchange mapExchange;
   private final ReplicaHost host;
   private final DiskEpochMonitor epochMonitor;
+  private final EpochRecord epochRecord;
+  private final AtomicBoolean hasReportedRollback = new AtomicBoolean();
   private final Set<InetSocketAddress> pendingSeeds = ConcurrentHashMap.newKeySet();
   private final List<InetSocketAddress> seeds;
   private final Set<InetSocketAddress> seedsInFlight = ConcurrentHashMap.newKeySet();
@@ -44,17 +48,27 @@ final class SoleVoterCheck {
       MapExchange mapExchange,
       ReplicaHost host,
       DiskEpochMonitor epochMonitor,
+      EpochRecord epochRecord,
       List<InetSocketAddress> seeds) {
     this.environment = environment;
     this.mapExchange = mapExchange;
     this.host = host;
     this.epochMonitor = epochMonitor;
+    this.epochRecord = epochRecord;
     this.seeds = seeds;
     pendingSeeds.addAll(seeds);
   }
 
   /** Does not block. After a false result, it requests what is missing for the next call. */
   boolean mayLeadAlone(GroupId groupId) {
+    String rollbackMessage = epochRecord.findRollbackMessage();
+    if (rollbackMessage != null) {
+      if (!hasReportedRollback.getAndSet(true)) {
+        LOGGER.warn("This node leads no group alone: {}", rollbackMessage);
+      }
+      environment.executor().execute(this::askPendingSeeds);
+      return false;
+    }
     if (groupId.equals(MetadataReplica.GROUP_ID)) {
       if (!pendingSeeds.isEmpty()) {
         environment.executor().execute(this::askPendingSeeds);

@@ -128,14 +128,18 @@ public final class SimulatedMachine {
     }
   }
 
-  /** Starts a process that listens on {@code SimulatedNetwork.getAddress(getHost())}. */
-  public Boot boot(NodeId node) {
-    Path recordDirectory = sharedMemory.resolve(node.toString());
+  /** Returns the directory of {@code node} in the shared memory, after creating it if necessary. */
+  public Path openRecordDirectory(NodeId node) {
     try {
-      Files.createDirectories(recordDirectory);
+      return Files.createDirectories(sharedMemory.resolve(node.toString()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Starts a process that listens on {@code SimulatedNetwork.getAddress(getHost())}. */
+  public Boot boot(NodeId node) {
+    Path recordDirectory = openRecordDirectory(node);
     SimulatedProcess process = simulator.startProcess(host);
     FencedTransport transport = new FencedTransport(network.startTransport(process, node, host));
     LogFactory logFactory =

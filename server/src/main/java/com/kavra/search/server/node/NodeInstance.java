@@ -92,6 +92,13 @@ final class NodeInstance implements Closeable {
               .formatted(config.dataDirectory()));
     }
 
+    Path recordDirectory =
+        SharedMemory.openDirectory(
+            SharedMemory.ROOT, config.dataDirectory(), directory.getNodeId());
+    if (recordDirectory != null) {
+      directory.openEpochRecord(recordDirectory, config.settings().seeds());
+    }
+
     long fingerprint = AnalysisFingerprint.computeFingerprint();
     AnalysisFingerprint.claimDirectory(
         config.dataDirectory(), fingerprint, config.allowsUnicodeChange());
@@ -143,14 +150,7 @@ final class NodeInstance implements Closeable {
             sockets.getTimerExecutor(),
             fileExecutor,
             scheduler,
-            createLogFactory(
-                transport,
-                executors,
-                fileExecutor,
-                SharedMemory.openDirectory(
-                    SharedMemory.ROOT, config.dataDirectory(), transport.getLocalNodeId()),
-                random,
-                heap.log),
+            createLogFactory(transport, executors, fileExecutor, recordDirectory, random, heap.log),
             engines,
             new LeafSearcher(cache),
             new JvmProcessMeter(scheduler, executors),

@@ -196,6 +196,7 @@ public final class SimulatedNode {
               bootstrap,
               cluster.getSettings().featureVersion(),
               random);
+      directory.openEpochRecord(machine.openRecordDirectory(directory.getNodeId()), seeds);
     } catch (IOException | UncheckedIOException e) {
       LOGGER.info("{} cannot start: {}", this, e.toString());
       cluster.getSimulator().schedule(Duration.ofSeconds(1), this::ensureRunning);

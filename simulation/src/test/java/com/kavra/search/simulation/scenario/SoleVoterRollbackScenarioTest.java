@@ -7,12 +7,15 @@ import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
 import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.fault.DiskImage;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -54,10 +57,60 @@ final class SoleVoterRollbackScenarioTest {
   }
 
   @Test
+  void formerOneNodeClusterWithoutSeedsDoesNotStartUntilItHasSeeds() {
+    DiskImage backup = growOneNodeCluster();
+    restored.setSeeds(List.of());
+
+    restoreAlone(backup, /* isRebooted= */ false);
+
+    assertThat(restored.isRunning()).isFalse();
+    restored.setSeeds(listAddresses(shop.cluster));
+    shop.simulator.runFor(Duration.ofSeconds(10));
+    assertNoWriteIsLost();
+  }
+
+  /** A start with seeds must not erase the record, and an emptied seed knows no later voter. */
+  @Test
+  void recordedRollbackOutlastsRestartsAndEmptySeeds() {
+    DiskImage backup = growOneNodeCluster();
+    SimulatedNode emptied = shop.cluster.getNodes().getLast();
+    restored.setSeeds(List.of(SimulatedNetwork.getAddress(emptied.getName())));
+    restoreAlone(backup, /* isRebooted= */ false);
+    DurableFiles.deleteRecursivelyUnchecked(emptied.getDataDirectory());
+    emptied.ensureRunning();
+    shop.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(restored.getReplicas())
+        .isNotEmpty()
+        .noneMatch(replica -> replica.getGroup().getStatus().isLeader());
+
+    restored.setSeeds(List.of());
+    restored.restart();
+
+    assertThat(restored.isRunning()).isFalse();
+  }
+
+  @Test
+  void restoredOneNodeClusterServesOnceTheOperatorDeletesTheRecord() throws IOException {
+    startCluster(/* nodeCount= */ 1, /* replicaCount= */ 0);
+    restoreAlone(DiskImage.capture(restored.getDataDirectory()), /* isRebooted= */ false);
+    assertThat(restored.isRunning()).isFalse();
+
+    Files.delete(restored.getMachine().openRecordDirectory(restored.getId()).resolve("disk-epoch"));
+    shop.simulator.runFor(Duration.ofSeconds(10));
+    restored.restart();
+    shop.simulator.runFor(Duration.ofSeconds(10));
+
+    shop.client = new NodeClient(shop.cluster, restored);
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(1L);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "without seeds, the disk is that of a real one-node cluster",
+      value = "after a reboot and without seeds, the disk is that of a real one-node cluster",
       withExceptions = AssertionError.class)
-  void formerOneNodeClusterWithoutSeedsLosesNoWrite() {
+  void rebootedFormerOneNodeClusterWithoutSeedsLosesNoWrite() {
     DiskImage backup = growOneNodeCluster();
     restored.setSeeds(List.of());
 
