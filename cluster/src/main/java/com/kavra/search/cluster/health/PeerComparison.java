@@ -49,9 +49,18 @@ record PeerComparison(
    * Returns whether some resource has reached {@code threshold} here, and is faster on most peers.
    */
   boolean isOutlier(double threshold) {
-    return peerReports.size() >= MIN_PEER_COUNT
-        && (isOutlier(ConditionReport::cpuLoss, threshold)
-            || isOutlier(ConditionReport::syncTime, threshold));
+    return isOutlier(ConditionReport::cpuLoss, threshold)
+        || isOutlier(ConditionReport::syncTime, threshold);
+  }
+
+  /** Returns whether this node has reached the limit of CPU loss, and most peers lose less. */
+  boolean isCpuOutlier() {
+    return isOutlier(ConditionReport::cpuLoss, 1);
+  }
+
+  /** Like {@link #isCpuOutlier}, for the lost share of the time that each node has asked for. */
+  boolean isRequestedCpuOutlier() {
+    return isOutlier(ConditionReport::getRequestedCpuLoss, 1);
   }
 
   /** Returns whether enough of its peers, and of each shard's copies, serve without this node. */
@@ -71,7 +80,9 @@ record PeerComparison(
         peerReports.values().stream()
             .filter(peer -> MIN_RATIO_TO_PEERS * getRange.apply(peer).highest() <= lowest)
             .count();
-    return lowest >= threshold && fasterCount > peerReports.size() / 2;
+    return peerReports.size() >= MIN_PEER_COUNT
+        && lowest >= threshold
+        && fasterCount > peerReports.size() / 2;
   }
 
   private boolean allowsExclusionFrom(List<NodeId> group) {

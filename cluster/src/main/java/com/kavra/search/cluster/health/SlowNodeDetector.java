@@ -54,6 +54,7 @@ public final class SlowNodeDetector {
   private final NodeHealth health;
   private final PeerCapacity capacity;
   private final Queue<Double> cpuLosses = createSampleQueue(CPU_SAMPLE_COUNT);
+  private final Queue<Double> requestedCpuLosses = createSampleQueue(CPU_SAMPLE_COUNT);
   private final Queue<Double> syncTimes = createSampleQueue(SYNC_SAMPLE_COUNT);
   private Duration returnDelay = MIN_RETURN_DELAY;
   private long lastSlowNanos;
@@ -61,6 +62,9 @@ public final class SlowNodeDetector {
   private long exclusionStartNanos;
   private double usedShareOfAvailableCores;
   private boolean isComparing;
+
+  /** Whether the CPU loss, and not only the disk, has been over its limit in this exclusion. */
+  private boolean isExcludedForCpu;
 
   /** Registers the handler of the peers' requests. May be called on any thread. */
   public SlowNodeDetector(
@@ -74,12 +78,17 @@ public final class SlowNodeDetector {
         .transport()
         .register(
             ConditionReport.REQUEST,
-            (_, _) -> CompletableFuture.supplyAsync(this::createReport, environment.executor()));
+            (_, _) ->
+                CompletableFuture.supplyAsync(
+                    () -> createReport().toFeatureVersion(mapSource.getMap().getFeatureVersion()),
+                    environment.executor()));
   }
 
   /** Records the share of its cores' time that the process needed and did not get. */
   public void recordCpuLoss(double lostShare) {
-    cpuLosses.add(estimateLossUnderTraffic(lostShare) / CPU_LOSS_LIMIT);
+    double requestedShare = lostShare + (1 - lostShare) * usedShareOfAvailableCores;
+    cpuLosses.add(lostShare / CPU_LOSS_LIMIT);
+    requestedCpuLosses.add(lostShare == 0 ? 0 : lostShare / requestedShare / CPU_LOSS_LIMIT);
     compareIfSuspected();
   }
 
@@ -96,17 +105,13 @@ public final class SlowNodeDetector {
 
   /**
    * A host steals a share of the time that a node asks for, so the loss of a node that has left
-   * falls with its traffic. Such a node counts the lost share of the time that it has asked for.
+   * falls with its traffic. Such a node compares the lost share of the time that it has asked for
+   * with the same share on its peers.
    */
-  private double estimateLossUnderTraffic(double lostShare) {
-    double requestedShare = lostShare + (1 - lostShare) * usedShareOfAvailableCores;
-    boolean needsEstimate =
-        health.getCondition() == NodeCondition.SLOW
-            && environment.executor().getMonotonicNanos() - exclusionStartNanos
-                < MAX_ESTIMATED_EXCLUSION.toNanos();
-    return needsEstimate && lostShare > CPU_LOSS_LIMIT * requestedShare
-        ? Math.max(lostShare, lostShare / requestedShare)
-        : lostShare;
+  private boolean wouldLoseCpuUnderTraffic(PeerComparison comparison, long nowNanos) {
+    return isExcludedForCpu
+        && nowNanos - exclusionStartNanos < MAX_ESTIMATED_EXCLUSION.toNanos()
+        && comparison.isRequestedCpuOutlier();
   }
 
   private void compareIfSuspected() {
@@ -142,11 +147,14 @@ public final class SlowNodeDetector {
   private void updateCondition(PeerComparison comparison) {
     long nowNanos = environment.executor().getMonotonicNanos();
     boolean wasSlow = health.getCondition() == NodeCondition.SLOW;
-    if (comparison.isOutlier(1)) {
+    isExcludedForCpu = (wasSlow && isExcludedForCpu) || comparison.isCpuOutlier();
+    boolean isOverLimit =
+        comparison.isOutlier(1) || (wasSlow && wouldLoseCpuUnderTraffic(comparison, nowNanos));
+    if (isOverLimit) {
       lastOverLimitNanos = nowNanos;
     }
     boolean isRecovering = wasSlow && nowNanos - lastOverLimitNanos < MAX_RETURN_DELAY.toNanos();
-    boolean isOutlier = comparison.isOutlier(isRecovering ? RETURN_THRESHOLD : 1);
+    boolean isOutlier = isOverLimit || (isRecovering && comparison.isOutlier(RETURN_THRESHOLD));
     boolean isSlow =
         comparison.allowsExclusion()
             && (isOutlier || (wasSlow && nowNanos - lastSlowNanos < returnDelay.toNanos()));
@@ -177,7 +185,10 @@ public final class SlowNodeDetector {
 
   private ConditionReport createReport() {
     return new ConditionReport(
-        health.getCondition(), computeRange(cpuLosses), computeRange(syncTimes));
+        health.getCondition(),
+        computeRange(cpuLosses),
+        computeRange(syncTimes),
+        computeRange(requestedCpuLosses));
   }
 
   private static ConditionReport.Range computeRange(Queue<Double> samples) {

@@ -178,6 +178,45 @@ final class SlowNodeScenarioTest {
     assertThat(listSlowNodes()).isEmpty();
   }
 
+  /** Each node loses two thirds of the little CPU time that it asks for. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeReturnsAfterItsFaultIfAllNodesLackCpuEqually(boolean isDiskFault) {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    scenario.getVoters().forEach(voter -> cpuLosses.put(voter, 0.06));
+    scenario.getVoters().forEach(voter -> usedCores.put(voter, 0.03 * CORE_COUNT));
+    if (isDiskFault) {
+      node.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
+    } else {
+      cpuLosses.put(node, 0.8);
+    }
+    runSeconds(DETECTION_SECONDS);
+    assertThat(listSlowNodes()).containsExactly(node);
+
+    node.getProcess().setMinDiskDelay(Duration.ZERO);
+    cpuLosses.put(node, 0.06);
+    runSeconds(10);
+
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @Test
+  void idleCpuWaitsDoNotProlongAnExclusionForTheDisk() {
+    scenario = new SingleShardScenario(1, 3);
+    SimulatedNode node = scenario.getLeader();
+    node.getProcess().setMinDiskDelay(SLOW_SYNC_TIME);
+    runSeconds(DETECTION_SECONDS);
+    assertThat(listSlowNodes()).containsExactly(node);
+
+    node.getProcess().setMinDiskDelay(Duration.ZERO);
+    cpuLosses.put(node, 0.02);
+    usedCores.put(node, 0.02 * CORE_COUNT);
+    runSeconds(10);
+
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
   @Test
   void slowNodeReturnsWhenAnotherCrashes() {
     scenario = new SingleShardScenario(1, 3);
