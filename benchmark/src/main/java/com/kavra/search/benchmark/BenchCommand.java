@@ -10,6 +10,7 @@ import com.kavra.search.benchmark.deployment.SearchSystem;
 import com.kavra.search.benchmark.engine.BacklogBenchCommand;
 import com.kavra.search.benchmark.engine.EngineBenchCommand;
 import com.kavra.search.benchmark.engine.FeatureBenchCommand;
+import com.kavra.search.benchmark.engine.CountsBenchCommand;
 import com.kavra.search.benchmark.engine.MergeBenchCommand;
 import com.kavra.search.benchmark.engine.ShardBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.TypeConversionException;
       EngineBenchCommand.class,
       ShardBenchCommand.class,
       MergeBenchCommand.class,
+      CountsBenchCommand.class,
       NodeBenchCommand.class,
       FeatureBenchCommand.class,
       CompareCommand.class,
