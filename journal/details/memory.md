@@ -16,8 +16,8 @@ voter refuses writes only through numbers that the leader puts into the entry.
 | `engines/growing_chunks` | H/192† | H/8 | Chunks over an equal share are flushed. |
 | `engines/merges` | H/128† | H/3 | Merges wait. |
 | `definitions`* | H/16, up to 24 MB | H/4 | On the controller, a change gets 400. |
-| `live_counts`* | H/32, up to 12 MB | H/24 | No term is admitted. From three quarters of the limit on, each replica evicts the rarer half of its terms. |
-| `term_statistics`* | H/32, up to 12 MB | H/16 | Cached counts are evicted at a quarter of the limit. Before feature version 5, the builder of a version keeps fewer terms. |
+| `live_counts`* | H/32, up to 12 MB | H/32 | No term is admitted. From three quarters of the limit on, each replica evicts the rarer half of its terms. |
+| `term_statistics`* | H/32, up to 12 MB | H/32 | Hints and cached counts each get half, and evict their oldest entries. |
 | `points_in_time`* | H/128, up to 3 MB | H/32 | 429 |
 | `connections`, once they have shown a key | 0 | H/3 | Beyond 8 MB, new connections are closed. |
 | `write_queues` | H/32 | H/8 | 429 |

@@ -93,8 +93,8 @@ public final class HeapAccounts {
     long metadataBytes = Math.min(heap / 16, 24 << 20);
     definitions = root.addChild("definitions", STORED, new Share(metadataBytes, heap / 4));
     termStatistics =
-        root.addChild("term_statistics", STORED, new Share(metadataBytes / 2, heap / 16));
-    liveCounts = root.addChild("live_counts", STORED, new Share(metadataBytes / 2, heap / 24));
+        root.addChild("term_statistics", STORED, new Share(metadataBytes / 2, heap / 32));
+    liveCounts = root.addChild("live_counts", STORED, new Share(metadataBytes / 2, heap / 32));
     pointsInTime = root.addChild("points_in_time", STORED, new Share(metadataBytes / 8, heap / 32));
 
     connections = root.addChild("connections", TRANSIENT, new Share(0, heap / 3));

@@ -100,6 +100,40 @@ final class FrameScenarioTest {
     checkers.checkSettledState();
   }
 
+  @Test
+  void onlyShardScoresWithItsOwnCountsAndIsNeverSearchedAgain() {
+    startCluster(3, 4, 1, SimulationSettings.DEFAULT);
+    for (int i = 0; i < 20; i++) {
+      simulator.waitFor(workload.indexDocument(cluster.getNodes().getFirst(), "id-" + i));
+      for (SimulatedNode node : cluster.getNodes()) {
+        assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ i + 1);
+      }
+    }
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      SearchService searches = node.getClusterNode().getSearchService();
+      assertThat(searches.getQueryMetrics(SearchClass.SIMPLE).wrongGuesses().sum()).isZero();
+      assertThat(searches.getStatistics().getExactRoundCount()).isLessThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void nodesLearnStatisticsFromTheSearchesThatTheyServe() {
+    startCluster(4, 9, 3, SimulationSettings.DEFAULT);
+    for (int i = 0; i < 20; i++) {
+      simulator.waitFor(workload.indexDocument(cluster.getNodes().getFirst(), "id-" + i));
+    }
+    long countingRoundCount = 0;
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ 20);
+      countingRoundCount +=
+          node.getClusterNode().getSearchService().getStatistics().getExactRoundCount();
+    }
+
+    assertThat(countingRoundCount).isLessThan(cluster.getNodes().size() - 2);
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("kavra.seed.count", 4));
   }

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.cluster.search.statistics.StatisticsHints.Verification;
+
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -204,8 +206,11 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             && !keys.isEmpty()
             && index.schema().featureVersion().isAtLeast(FeatureVersion.V6);
     SearchStatistics guess =
-        usesHints && mayGuessStatistics() ? service.getHints().guessStatistics(plan, keys) : null;
-    if (guess != null) {
+        usesHints && mayGuessStatistics() ? service.getHints().guessStatistics(index.id(), keys) : null;
+    // The only shard of a search scores with its own counts, whatever the guess.
+    if (guess != null
+        && ((resolvedIndices.size() == 1 && plan.routes().size() == 1)
+            || service.getHints().isLikelyRight(index.id(), guess))) {
       SearchedIndex guessed = createIndex(plan, indexSearch, guess, /* isGuessed= */ true);
       // A wrong guess would double the cost of an expensive search.
       if (!guessed.isExpensive()) {
@@ -217,7 +222,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenApply(
             values -> {
               if (usesHints) {
-                service.getHints().recordValues(index.id(), keys, values.values());
+                service.getHints().recordValues(index.id(), keys, values.values(), guess);
               }
               for (UsedStatistics pinned : target.pinnedStatistics()) {
                 if (pinned.indexId().equals(index.id())) {
@@ -325,31 +330,29 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
    */
   private CompletableFuture<List<SearchedIndex>> verifyGuesses(
       ReadScope scope, List<SearchedIndex> indices, List<NodeResult> results) {
-    List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(indices.size());
+    List<CompletableFuture<Verification>> pending = new ArrayList<>(indices.size());
     for (SearchedIndex index : indices) {
       pending.add(
           index.isGuessed()
               ? service
                   .getHints()
-                  .sumCounts(
+                  .verifyGuess(
                       scope,
-                      index.plan(),
+                      index.getIndexId(),
                       index.compiled().getStatisticsKeys(),
+                      index.statistics(),
                       collectFromReplies(index, results, QueryReply::counts))
-                  .thenApply(index::withVerifiedStatistics)
-              : completedFuture(index));
+              : completedFuture(new Verification(index.statistics(), /* areScoresValid= */ true)));
     }
     return Futures.collectUntilFailure(pending)
         .thenApply(
-            verified -> {
-              for (int i = 0; i < verified.size(); i++) {
-                if (!Arrays.equals(
-                    verified.get(i).statistics().values(), indices.get(i).statistics().values())) {
-                  return verified;
-                }
-              }
-              return List.of();
-            });
+            outcomes ->
+                Iterables.all(outcomes, Verification::areScoresValid)
+                    ? List.of()
+                    : IntStream.range(0, indices.size())
+                        .mapToObj(
+                            i -> indices.get(i).withVerifiedStatistics(outcomes.get(i).statistics()))
+                        .toList());
   }
 
   private static <T> List<T> collectFromReplies(

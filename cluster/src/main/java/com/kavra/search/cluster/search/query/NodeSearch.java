@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.search.query;
 
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.model.FeatureVersion;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.ActiveRead;
@@ -50,6 +53,12 @@ final class NodeSearch {
   private final boolean isFinalResult;
   private volatile @Nullable CompiledSearch compiled;
 
+  /** Those of the request, unless they are a guess and one snapshot holds the whole index. */
+  private volatile long[] statistics;
+
+  /** Set before the first task is submitted. */
+  private boolean learnsHints;
+
   /** The results of the query, by view. */
   private volatile List<PartialResult> shardResults = List.of();
 
@@ -64,13 +73,23 @@ final class NodeSearch {
     this.read = read;
     this.request = request;
     compiled = request.compiled();
+    statistics = request.statistics();
     isFinalResult =
         request.limits().fetchMode() == QueryLimits.FetchMode.PAGE && read.isCoverComplete();
   }
 
-  /** Runs the query, and fetches the documents that its limits ask for. */
-  CompletableFuture<QueryReply> runQuery() {
-
+  /**
+   * Runs the query, and fetches the documents that its limits ask for.
+   *
+   * @param readsLatestState false in a point in time, whose statistics are no hint for others
+   */
+  CompletableFuture<QueryReply> runQuery(boolean readsLatestState) {
+    // The coordinator learns by itself, and needs no hints for an index of one shard.
+    learnsHints =
+        readsLatestState
+            && request.compiled() == null
+            && request.searchClass() == SearchClass.SIMPLE
+            && !isOnlyShard();
     List<ShardView> views = read.getViews();
     if (views.size() == 1) {
       return read.submitTask(views.getFirst(), request.searchClass(), this::startQueryAndFetch);
@@ -132,7 +151,7 @@ final class NodeSearch {
                 searcher,
                 hints,
                 read,
-                request.toGroupRequest(getCompiledSearch(), view.snapshot().schema(), groups));
+                request.toGroupRequest(getCompiledSearch(), statistics, view.snapshot().schema(), groups));
     return read.submitTask(view, request.searchClass(), () -> ResumableTask.fromStep(step));
   }
 
@@ -193,18 +212,24 @@ final class NodeSearch {
   }
 
   private ResumableTask<PartialResult> startQuery(int viewIndex) {
-    if (counts.length == 0) {
+    ShardView view = read.getViews().get(viewIndex);
+    List<StatisticsKey> keys = getCompiledSearch().getStatisticsKeys();
+    boolean isGuessed = counts.length > 0;
+    if (learnsHints && viewIndex == 0
+        && view.snapshot().schema().featureVersion().isAtLeast(FeatureVersion.V6)) {
+      hints.recordServedValues(read.getIndexId(), keys, statistics, isGuessed);
+    }
+    if (!isGuessed) {
       return startLimitedSearch(viewIndex);
     }
     return hints
-        .startCounts(
-            read.getIndexId(),
-            getCompiledSearch().getStatisticsKeys(),
-            request.statistics(),
-            read.getViews().get(viewIndex))
+        .startCounts(keys, view, isOnlyShard())
         .thenRun(
             viewCounts -> {
               counts[viewIndex] = viewCounts;
+              if (viewCounts.isScoredWithOwnCounts()) {
+                statistics = viewCounts.computeOwnStatistics(keys);
+              }
               return startLimitedSearch(viewIndex);
             });
   }
@@ -249,7 +274,7 @@ final class NodeSearch {
     CompiledSearch search = getCompiledSearch();
     CurrentTask.reserveMemory(search.estimateMemoryBytes());
     return searcher
-        .startSearch(search, request.statistics(), view.snapshot().engine(), scope)
+        .startSearch(search, statistics, view.snapshot().engine(), scope)
         .mapResult(result -> PartialResult.fromShard(search.getRequest(), scope, result));
   }
 
@@ -261,7 +286,7 @@ final class NodeSearch {
         ? fetch.thenRun(
             documents ->
                 searcher.startHitDetails(
-                    search, request.statistics(), view.snapshot().engine(), hits, documents))
+                    search, statistics, view.snapshot().engine(), hits, documents))
         : fetch;
   }
 

@@ -88,11 +88,11 @@ public record QueryRequest(
   }
 
   /**
-   * Returns the request of the {@link GroupSearch} for {@code groups}, with the statistics of this
-   * request, whose compiled form is {@code collapsed}. It is never sent.
+   * Returns the request of the {@link GroupSearch} for {@code groups}, with the {@code
+   * usedStatistics} of this request, whose compiled form is {@code collapsed}. It is never sent.
    */
   QueryRequest toGroupRequest(
-      CompiledSearch collapsed, IndexSchema schema, QueryMessages.GroupSelection groups) {
+      CompiledSearch collapsed, long[] usedStatistics, IndexSchema schema, QueryMessages.GroupSelection groups) {
     ParsedSearch search =
         GroupSearch.createSearch(json, groups.keys(), /* supportsVersion5= */ true);
     CurrentTask.reserveMemory(Json.estimateParsedBytes(search.json()));
@@ -105,7 +105,7 @@ public record QueryRequest(
         nowMillis,
         groups.fallbackFields(),
         groupSearch.getStatisticsKeys().stream()
-            .mapToLong(key -> statistics[keys.indexOf(key)])
+            .mapToLong(key -> usedStatistics[keys.indexOf(key)])
             .toArray(),
         searchClass,
         costClass,

@@ -55,7 +55,7 @@ public final class QueryService {
     this.dispatcher = dispatcher;
     this.server = server;
     this.statistics = statistics;
-    hints = new StatisticsHints(environment);
+    hints = statistics.getHints();
     compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
     batcher =
         new FrameBatcher<>(
@@ -238,7 +238,7 @@ public final class QueryService {
         replay.recordSearch(read, request);
       }
 
-      return new NodeSearch(environment.searcher(), hints, read, request).runQuery();
+      return new NodeSearch(environment.searcher(), hints, read, request).runQuery(/* readsLatestState= */ recordsSearches);
     }
 
     /** An expensive search has been admitted, and does not use the queue that is too long. */

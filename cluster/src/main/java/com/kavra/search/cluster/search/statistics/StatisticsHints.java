@@ -1,7 +1,10 @@
 package com.kavra.search.cluster.search.statistics;
 
-import com.kavra.search.cluster.search.SearchEnvironment;
-import com.kavra.search.cluster.search.fanout.ReadPlan;
+import java.util.function.Function;
+import com.kavra.search.engine.search.plan.FeatureStatistics;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.search.ResumableTask;
@@ -10,98 +13,226 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountRounding;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.cluster.ClusterMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Guesses the statistics of a search, so that it needs no counting round. The replies carry the
  * true counts, and the search repeats if their rounded sum differs. So a hint never decides a score
- * (I7). Thread-safe.
+ * (I7). A node learns from the searches that it coordinates, and from the far more that it serves.
+ * See journal/guessed-statistics.md. Thread-safe.
  */
 public final class StatisticsHints {
-  private static final long MAX_BYTES = 64 << 20;
+  /**
+   * Another node's guess replaces a hint of this age. If that guess is wrong, its repeat corrects
+   * the hint. A younger hint may itself be a correction that has not reached that node.
+   */
+  private static final long MIN_REPLACED_AGE_TICKS =
+      TimeUnit.MILLISECONDS.toNanos(100) / HintTable.TICK_NANOS;
+
+  /** A hint of a field's total that is younger than this identifies statistics of other documents. */
+  private static final long MAX_TRUSTED_AGE_TICKS =
+      TimeUnit.SECONDS.toNanos(10) / HintTable.TICK_NANOS;
+
+  /** Totals that differ by more than one part in this many are those of other documents. */
+  private static final int INVERSE_TOTAL_TOLERANCE = 64;
 
   private final SnapshotSearcher searcher;
-  private final CountCache hints;
+  private final HintTable hints;
+  private final LongSupplier nanoClock;
+  private final Map<IndexId, GuessOutcomes> outcomesByIndex = new ConcurrentHashMap<>();
 
-  public StatisticsHints(SearchEnvironment environment) {
-    searcher = environment.searcher();
-    hints =
-        new CountCache(
-            Math.min(
-                MAX_BYTES,
-                environment.scheduler().getHeapAccounts().termStatistics.getLimitBytes() / 4));
+  StatisticsHints(SnapshotSearcher searcher, long maxBytes, LongSupplier nanoClock) {
+    this.searcher = searcher;
+    this.nanoClock = nanoClock;
+    hints = new HintTable(maxBytes);
   }
 
-  /** Returns the probable statistics of {@code keys}, or null if the search should count first. */
-  public @Nullable SearchStatistics guessStatistics(ReadPlan plan, List<StatisticsKey> keys) {
+  /**
+   * Returns the probable statistics of {@code keys}, in which a term without a hint is absent.
+   * Returns null if the totals of a field have no hint.
+   */
+  public @Nullable SearchStatistics guessStatistics(IndexId indexId, List<StatisticsKey> keys) {
+    long nowTicks = getNowTicks();
     long[] values = new long[keys.size()];
+    // First all lookups, so that their cache misses overlap.
     for (int i = 0; i < values.length; i++) {
-      StatisticsKey key = keys.get(i);
-      // The highest frequency among several terms is no sum over the shards.
-      values[i] =
-          key.fuzzyPattern() != null
-              ? CountTable.UNKNOWN
-              : hints.getValue(plan.index().id(), 0, key);
-      if (values[i] == CountTable.UNKNOWN) {
+      values[i] = hints.findHint(HintTable.hashKey(indexId, keys.get(i)), nowTicks);
+    }
+    boolean lacksHint = false;
+    boolean isRounded = false;
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == HintTable.NO_HINT && keys.get(i).isTotal()) {
         return null;
       }
+      isRounded |= CountRounding.startsRounding(keys.get(i), HintTable.getValue(values[i]));
     }
-    return new SearchStatistics(values, null);
+    double risk = 0;
+    for (int i = 0; i < values.length; i++) {
+      long hint = values[i];
+      if (hint == HintTable.NO_HINT) {
+        lacksHint = true;
+        values[i] = keys.get(i).kind() == StatisticsKey.Kind.EXACT_FREQUENCY ? 0 : 1;
+      } else {
+        values[i] = HintTable.getValue(hint);
+        risk +=
+            GuessOutcomes.computeRisk(
+                values[i],
+                HintTable.getAgeTicks(hint),
+                isRounded && !FeatureStatistics.isFeature(keys.get(i).field()));
+      }
+    }
+    return new SearchStatistics(
+        values,
+        null,
+        lacksHint ? GuessOutcomes.MISSING_HINT_CLASS : GuessOutcomes.computeRiskClass(risk));
   }
 
-  /** Records the rounded {@code values} of {@code keys}, which a search has counted. */
-  public void recordValues(IndexId indexId, List<StatisticsKey> keys, long[] values) {
+  /** Returns false if guesses like {@code guess} were mostly wrong, so that counting is cheaper. */
+  public boolean isLikelyRight(IndexId indexId, SearchStatistics guess) {
+    GuessOutcomes outcomes = outcomesByIndex.get(indexId);
+    return outcomes == null || outcomes.isLikelyRight(guess.riskClass());
+  }
+
+  /**
+   * Records the true, rounded {@code values} of {@code keys}.
+   *
+   * @param guess what {@link #guessStatistics} gave for this search, whether or not it was used
+   */
+  public void recordValues(
+      IndexId indexId, List<StatisticsKey> keys, long[] values, @Nullable SearchStatistics guess) {
+    if (guess != null) {
+      outcomesByIndex
+          .computeIfAbsent(indexId, _ -> new GuessOutcomes())
+          .recordOutcome(guess.riskClass(), Arrays.equals(guess.values(), values));
+    }
+    long nowTicks = getNowTicks();
     for (int i = 0; i < values.length; i++) {
-      if (keys.get(i).fuzzyPattern() == null
-          && hints.getValue(indexId, 0, keys.get(i)) != values[i]) {
-        hints.putValue(indexId, 0, keys.get(i), values[i]);
+      hints.putHint(HintTable.hashKey(indexId, keys.get(i)), values[i], nowTicks);
+    }
+  }
+
+  /**
+   * Learns from the statistics of a search that this node serves. It ignores those of other
+   * documents, as of a point in time or of several indices.
+   */
+  public void recordServedValues(
+      IndexId indexId, List<StatisticsKey> keys, long[] values, boolean isGuess) {
+    long nowTicks = getNowTicks();
+    long[] ownHints = new long[values.length];
+    for (int i = 0; i < values.length; i++) {
+      ownHints[i] = hints.findHint(HintTable.hashKey(indexId, keys.get(i)), nowTicks);
+      if (keys.get(i).isTotal() && contradictsTotal(ownHints[i], values[i])) {
+        return;
+      }
+    }
+    for (int i = 0; i < values.length; i++) {
+      long hint = ownHints[i];
+      if (!isGuess
+          || hint == HintTable.NO_HINT
+          || HintTable.getValue(hint) == values[i]
+          || HintTable.getAgeTicks(hint) >= MIN_REPLACED_AGE_TICKS) {
+        hints.putHint(HintTable.hashKey(indexId, keys.get(i)), values[i], nowTicks);
       }
     }
   }
 
   /**
-   * Counts {@code keys} in {@code view}, for a search that its coordinator has scored with {@code
-   * guessedValues}.
+   * Counts {@code keys} in {@code view}, for a search whose statistics are a guess.
+   *
+   * @param isWholeIndex whether the caller scores with {@link ShardCounts#computeOwnStatistics}
    */
   public ResumableTask<ShardCounts> startCounts(
-      IndexId indexId, List<StatisticsKey> keys, long[] guessedValues, ShardView view) {
+      List<StatisticsKey> keys, ShardView view, boolean isWholeIndex) {
     return searcher
-        .startStatistics(keys, view.snapshot().engine(), view.getPartitionFilter())
+        .startCounts(keys, view.snapshot().engine(), view.getPartitionFilter())
         .mapResult(
-            table -> {
-              long[] values = new long[keys.size()];
-              for (int i = 0; i < values.length; i++) {
-                StatisticsKey key = keys.get(i);
-                values[i] =
-                    table.getValue(
-                        key.kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY
-                            ? new StatisticsKey(
-                                StatisticsKey.Kind.EXACT_FREQUENCY, key.field(), key.term())
-                            : key);
-              }
-              return new ShardCounts(values);
-            });
+            counts ->
+                new ShardCounts(
+                    counts.values(),
+                    counts.fuzzyTerms() == CountTable.EMPTY ? null : counts.fuzzyTerms(),
+                    isWholeIndex));
   }
 
   /**
-   * Completes in {@code scope} with the statistics that follow from {@code counts}, which cover
-   * {@code plan} exactly once.
+   * Completes in {@code scope} with the true statistics of {@code keys}, given {@code counts} that
+   * cover the index exactly once, and learns from them. If one snapshot was scored with its own
+   * counts, the values of {@code guess} are overwritten with those.
    */
-  public CompletableFuture<SearchStatistics> sumCounts(
-      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, List<ShardCounts> counts) {
-    long[] sums = new long[keys.size()];
-    for (int i = 0; i < sums.length; i++) {
-      for (ShardCounts shard : counts) {
-        sums[i] += shard.values()[i];
-      }
-      if (keys.get(i).kind() == StatisticsKey.Kind.DOCUMENT_FREQUENCY) {
-        sums[i] = Math.max(1, sums[i]); // As in CountTable.
+  public CompletableFuture<Verification> verifyGuess(
+      ReadScope scope,
+      IndexId indexId,
+      List<StatisticsKey> keys,
+      SearchStatistics guess,
+      List<ShardCounts> counts) {
+    List<CountTable> fuzzyTables = new ArrayList<>(0);
+    boolean usedOwnCounts = false;
+    for (ShardCounts shard : counts) {
+      usedOwnCounts |= shard.isScoredWithOwnCounts();
+      if (shard.fuzzyTerms() != null) {
+        fuzzyTables.add(shard.fuzzyTerms());
       }
     }
-    CountRounding.roundValues(keys, sums);
-    recordValues(plan.index().id(), keys, sums);
-    return CompletableFuture.completedFuture(new SearchStatistics(sums, null));
+    boolean usedGuess = !usedOwnCounts;
+    Function<long[], Verification> verification =
+        fuzzyValues -> {
+          long[] values = ShardCounts.computeStatistics(keys, counts, fuzzyValues);
+          recordValues(indexId, keys, values, guess);
+          boolean areScoresValid =
+              usedGuess ? Arrays.equals(guess.values(), values) : counts.size() == 1;
+          if (areScoresValid) {
+            System.arraycopy(values, 0, guess.values(), 0, values.length);
+          }
+          return new Verification(new SearchStatistics(values, null), areScoresValid);
+        };
+    if (!hasFuzzyKey(keys)) {
+      return completedFuture(verification.apply(guess.values()));
+    }
+    return TableSum.addTables(fuzzyTables, scope::submitTask)
+        .thenCompose(table -> KeyLookup.lookUpValues(scope, keys, table::getValue))
+        .thenApply(verification);
+  }
+
+  /**
+   * The outcome of a guess.
+   *
+   * @param areScoresValid whether every reply was scored with {@code statistics}
+   */
+  public record Verification(SearchStatistics statistics, boolean areScoresValid) {}
+
+  long getMemoryBytes() {
+    return hints.getMemoryBytes();
+  }
+
+  /** Forgets the indices that have been deleted. Their hints are evicted by age. */
+  void retainIndices(ClusterMap map) {
+    outcomesByIndex.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
+  }
+
+  private static boolean hasFuzzyKey(List<StatisticsKey> keys) {
+    for (StatisticsKey key : keys) {
+      if (key.fuzzyPattern() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean contradictsTotal(long hint, long total) {
+    return hint != HintTable.NO_HINT
+        && HintTable.getAgeTicks(hint) < MAX_TRUSTED_AGE_TICKS
+        && Math.abs(HintTable.getValue(hint) - total) > total / INVERSE_TOTAL_TOLERANCE;
+  }
+
+  private long getNowTicks() {
+    return nanoClock.getAsLong() / HintTable.TICK_NANOS;
   }
 }

@@ -26,12 +26,14 @@ import java.util.stream.Stream;
  * Supplies searches with cluster-wide term statistics (I7).
  *
  * <p>They are {@link ExactStatistics}, rounded by {@link CountRounding}. A search that uses cached
- * counts assumes the {@link CorpusState} that it will read, and runs again if it was wrong.
+ * counts assumes the {@link CorpusState} that it will read, and runs again if it was wrong. From feature version 6 on, most searches take their statistics from {@link StatisticsHints} instead.
  * Thread-safe.
  */
 public final class StatisticsService {
   private static final long MAX_CACHE_BYTES = 24 << 20;
+  private static final long MAX_HINT_BYTES = 64 << 20;
 
+  private final StatisticsHints hints;
   private final StatisticsReads reads;
   private final PointInTimeCounts pointInTimeCounts;
   private final CountCache cache;
@@ -43,6 +45,11 @@ public final class StatisticsService {
   public StatisticsService(SearchEnvironment environment, ReadServer server) {
     HeapAccount account = environment.scheduler().getHeapAccounts().termStatistics;
     cache = new CountCache(Math.min(account.getMaxBytes() / 2, MAX_CACHE_BYTES));
+    hints =
+        new StatisticsHints(
+            environment.searcher(),
+            Math.min(account.getMaxBytes() / 2, MAX_HINT_BYTES),
+            environment.executor()::getMonotonicNanos);
     reads = new StatisticsReads(server, environment.searcher());
     pointInTimeCounts = new PointInTimeCounts(reads);
     exactStatistics =
@@ -59,9 +66,13 @@ public final class StatisticsService {
     reads.registerPointsInTime(server, source);
   }
 
-  /** Returns the heap of the cached counts of all indices. */
+  /** Returns the heap of the hints and cached counts of all indices. */
   public long computeMemoryBytes() {
-    return cache.getMemoryBytes();
+    return hints.getMemoryBytes() + cache.getMemoryBytes();
+  }
+
+  public StatisticsHints getHints() {
+    return hints;
   }
 
   /**
@@ -152,5 +163,6 @@ public final class StatisticsService {
   private void retainIndices(ClusterMap map) {
     documentCounts.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
     exactStatistics.retainIndices(map);
+    hints.retainIndices(map);
   }
 }

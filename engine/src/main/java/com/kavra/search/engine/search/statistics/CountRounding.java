@@ -17,20 +17,31 @@ public final class CountRounding {
 
   private CountRounding() {}
 
-  /** Rounds {@code values}, which are parallel to {@code keys}, in place. */
+  /** Rounds {@code values}, which are parallel to the distinct {@code keys}, in place. */
   public static void roundValues(List<StatisticsKey> keys, long[] values) {
-    Map<String, Long> documentCountsByField = new HashMap<>();
     for (int i = 0; i < values.length; i++) {
-      StatisticsKey key = keys.get(i);
-      if (key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
-          && values[i] >= MIN_DOCUMENT_COUNT
-          && !FeatureStatistics.isFeature(key.field())) {
-        documentCountsByField.put(key.field(), values[i]);
+      if (startsRounding(keys.get(i), values[i])) {
+        roundField(keys, values, keys.get(i).field(), values[i]);
       }
     }
+  }
+
+  /** Returns whether {@code value} of {@code key} is the size of a field that is rounded. */
+  public static boolean startsRounding(StatisticsKey key, long value) {
+    return key.kind() == StatisticsKey.Kind.DOCUMENT_COUNT
+        && value >= MIN_DOCUMENT_COUNT
+        && !FeatureStatistics.isFeature(key.field());
+  }
+
+  /** Returns the distance between the rounded counts near {@code count}. */
+  public static long computeStep(long count) {
+    return Math.max(1, Long.highestOneBit(count) >> (SIGNIFICANT_BIT_COUNT - 1));
+  }
+
+  private static void roundField(
+      List<StatisticsKey> keys, long[] values, String field, long documentCount) {
     for (int i = 0; i < values.length; i++) {
-      Long documentCount = documentCountsByField.get(keys.get(i).field());
-      if (documentCount != null) {
+      if (keys.get(i).field().equals(field)) {
         // The weight of a common term depends on the number of documents that lack it.
         values[i] =
             keys.get(i).kind() != StatisticsKey.Kind.TOKEN_COUNT && values[i] > documentCount / 2
@@ -41,7 +52,7 @@ public final class CountRounding {
   }
 
   private static long roundCount(long count) {
-    long step = Math.max(1, Long.highestOneBit(count) >> (SIGNIFICANT_BIT_COUNT - 1));
+    long step = computeStep(count);
     return (count + step / 2) / step * step;
   }
 }

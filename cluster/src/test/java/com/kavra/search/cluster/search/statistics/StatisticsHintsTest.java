@@ -1,0 +1,133 @@
+package com.kavra.search.cluster.search.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.kavra.search.engine.search.LeafSearcher;
+import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.plan.StatisticsKey;
+import com.kavra.search.engine.search.plan.StatisticsKey.Kind;
+import com.kavra.search.model.IndexId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class StatisticsHintsTest {
+  private static final IndexId INDEX_ID = new IndexId(1);
+  private static final int MAX_BYTES = 1 << 20;
+  private static final long DOCUMENT_COUNT = 1 << 24;
+
+  private long nowNanos = -Duration.ofSeconds(5).toNanos();
+  private final StatisticsHints hints =
+      new StatisticsHints(new LeafSearcher(new SearchCache(0)), MAX_BYTES, () -> nowNanos);
+
+  @Test
+  void termWithoutAHintIsGuessedToBeAbsentOnceItsFieldIsKnown() {
+    assertThat(hints.guessStatistics(INDEX_ID, listKeys("oak"))).isNull();
+
+    countTerm("oak", 50);
+
+    assertThat(guessFrequency("oak")).isEqualTo(50);
+    assertThat(guessFrequency("pine")).isEqualTo(1);
+    assertThat(hints.guessStatistics(new IndexId(2), listKeys("oak"))).isNull();
+  }
+
+  @Test
+  void newTermsAreCountedFirstOnlyWhileMostOfThemExist() {
+    IntStream.range(0, 30).forEach(number -> countTerm("rare-" + number, 7));
+    assertThat(isLikelyRight("new")).isFalse();
+    assertThat(isLikelyRight("rare-0")).isTrue();
+
+    IntStream.range(0, 30).forEach(number -> countTerm("misspelled-" + number, 1));
+
+    assertThat(isLikelyRight("new")).isTrue();
+  }
+
+  @Test
+  void onlyTheCountsThatChangeBetweenSearchesAreCountedFirst() {
+    for (int second = 0; second < 30; second++) {
+      countTerm("rare", 100 + second);
+      countTerm("common", 1 << 20);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+    }
+    assertThat(isLikelyRight("rare")).isFalse();
+    assertThat(isLikelyRight("common")).isTrue();
+
+    for (int second = 0; second < 30; second++) {
+      countTerm("rare", 130);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+    }
+
+    assertThat(isLikelyRight("rare")).as("after the writes have stopped").isTrue();
+  }
+
+  @Test
+  void servedGuessReplacesOnlyAnOldHintAndACorrectionReplacesAny() {
+    hints.recordServedValues(INDEX_ID, listKeys("oak"), listValues(50), /* isGuess= */ true);
+    hints.recordServedValues(INDEX_ID, listKeys("oak"), listValues(49), /* isGuess= */ true);
+    assertThat(guessFrequency("oak")).isEqualTo(50);
+
+    hints.recordServedValues(INDEX_ID, listKeys("oak"), listValues(51), /* isGuess= */ false);
+    assertThat(guessFrequency("oak")).isEqualTo(51);
+
+    nowNanos += Duration.ofSeconds(1).toNanos();
+    hints.recordServedValues(INDEX_ID, listKeys("oak"), listValues(52), /* isGuess= */ true);
+    assertThat(guessFrequency("oak")).isEqualTo(52);
+  }
+
+  @Test
+  void servedStatisticsOfSeveralIndicesAreIgnored() {
+    countTerm("oak", 50);
+
+    hints.recordServedValues(
+        INDEX_ID,
+        listKeys("oak"),
+        new long[] {2 * DOCUMENT_COUNT, 16 * DOCUMENT_COUNT, 90},
+        /* isGuess= */ false);
+
+    assertThat(guessFrequency("oak")).isEqualTo(50);
+  }
+
+  @Test
+  void tableGrowsToItsLimitAndKeepsTheRecentHints() {
+    assertThat(hints.getMemoryBytes()).isLessThan(MAX_BYTES / 100);
+    int termCount = 300_000;
+
+    for (int number = 0; number < termCount; number++) {
+      countTerm("term-" + number, 2 + number % 100);
+      nowNanos += Duration.ofMillis(1).toNanos();
+    }
+
+    assertThat(hints.getMemoryBytes()).isEqualTo(MAX_BYTES);
+    assertThat(
+            IntStream.range(termCount - 5_000, termCount)
+                .filter(number -> guessFrequency("term-" + number) != 2 + number % 100))
+        .hasSizeLessThan(10);
+  }
+
+  /** Does what a search does that guesses, and then learns the true frequency. */
+  private void countTerm(String term, long frequency) {
+    List<StatisticsKey> keys = listKeys(term);
+    hints.recordValues(
+        INDEX_ID, keys, listValues(frequency), hints.guessStatistics(INDEX_ID, keys));
+  }
+
+  private long guessFrequency(String term) {
+    return hints.guessStatistics(INDEX_ID, listKeys(term)).values()[2];
+  }
+
+  private boolean isLikelyRight(String term) {
+    return hints.isLikelyRight(INDEX_ID, hints.guessStatistics(INDEX_ID, listKeys(term)));
+  }
+
+  private static List<StatisticsKey> listKeys(String term) {
+    return List.of(
+        new StatisticsKey(Kind.DOCUMENT_COUNT, "title", ""),
+        new StatisticsKey(Kind.TOKEN_COUNT, "title", ""),
+        new StatisticsKey(Kind.DOCUMENT_FREQUENCY, "title", term));
+  }
+
+  private static long[] listValues(long frequency) {
+    return new long[] {DOCUMENT_COUNT, 8 * DOCUMENT_COUNT, frequency};
+  }
+}
