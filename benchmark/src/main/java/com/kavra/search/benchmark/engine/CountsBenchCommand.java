@@ -30,7 +30,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code kavra bench counts}: the CPU time of term statistics, from a cold start through a move. */
+/**
+ * {@code kavra bench counts}: the CPU time of term statistics, from a cold start through a move.
+ */
 @Command(
     name = "counts",
     mixinStandardHelpOptions = true,

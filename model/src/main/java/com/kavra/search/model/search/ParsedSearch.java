@@ -20,6 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param suggestions computed by the coordinator, after the search
  * @param nowMillis the value of {@code now} and the default seed of {@code random_score}; null for
  *     the time of execution
+ * @param sumsStatistics whether several indices are scored with the sums of their term statistics,
+ *     as {@code dfs_query_then_fetch} asks; not part of {@code json}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and a copy would cost each search.
 public record ParsedSearch(
@@ -30,7 +32,11 @@ public record ParsedSearch(
     List<Suggestion> suggestions,
     @Nullable PointInTimeReference pointInTime,
     List<MoreLikeThis.Clause> moreLikeThisClauses,
-    @Nullable Long nowMillis) {
+    @Nullable Long nowMillis,
+    boolean sumsStatistics) {
+  /** A member of a body for {@link #parseDerived} that sets {@link #sumsStatistics}. */
+  public static final String SUMS_STATISTICS_KEY = "_sums_statistics";
+
   /** Parses the body of a search. The caller must not change {@code json} afterwards. */
   public static ParsedSearch parse(byte[] json) {
     return SearchRequestParser.parseSearch(json, /* isDerived= */ false);
@@ -39,8 +45,11 @@ public record ParsedSearch(
   /** Parses a search that wraps the queries of a client's search, which may be at the limits. */
   public static ParsedSearch parseDerived(ObjectNode body) {
     ObjectNode marked = Json.MAPPER.createObjectNode().put(SearchRequestParser.DERIVED_KEY, true);
-    return SearchRequestParser.parseSearch(
-        Json.MAPPER.writeValueAsBytes(marked.setAll(body)), /* isDerived= */ true);
+    boolean sumsStatistics = marked.setAll(body).remove(SUMS_STATISTICS_KEY) != null;
+    ParsedSearch search =
+        SearchRequestParser.parseSearch(
+            Json.MAPPER.writeValueAsBytes(marked), /* isDerived= */ true);
+    return sumsStatistics ? search.withSummedStatistics() : search;
   }
 
   /**
@@ -84,6 +93,20 @@ public record ParsedSearch(
         suggestions,
         pointInTime,
         moreLikeThisClauses,
-        epochMillis);
+        epochMillis,
+        sumsStatistics);
+  }
+
+  public ParsedSearch withSummedStatistics() {
+    return new ParsedSearch(
+        request,
+        json,
+        aggregationMetadata,
+        isProfiled,
+        suggestions,
+        pointInTime,
+        moreLikeThisClauses,
+        nowMillis,
+        /* sumsStatistics= */ true);
   }
 }

@@ -124,7 +124,8 @@ public final class SearchRequestParser {
               parser.suggestions,
               parser.pointInTime,
               parser.queryParser.listMoreLikeThisClauses(),
-              /* nowMillis= */ null);
+              /* nowMillis= */ null,
+              /* sumsStatistics= */ false);
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);

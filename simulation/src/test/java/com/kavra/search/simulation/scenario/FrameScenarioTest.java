@@ -106,7 +106,8 @@ final class FrameScenarioTest {
     for (int i = 0; i < 20; i++) {
       simulator.waitFor(workload.indexDocument(cluster.getNodes().getFirst(), "id-" + i));
       for (SimulatedNode node : cluster.getNodes()) {
-        assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ i + 1);
+        assertScores(
+            simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ i + 1);
       }
     }
 

@@ -1,7 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.cluster.search.statistics.StatisticsHints.Verification;
-
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,6 +18,7 @@ import com.kavra.search.cluster.search.pointintime.PointInTimeDefinition;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.statistics.SearchStatistics;
 import com.kavra.search.cluster.search.statistics.ShardProgress;
+import com.kavra.search.cluster.search.statistics.StatisticsHints.Verification;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.engine.search.CompiledSearch;
 import com.kavra.search.engine.search.ResumableTask;
@@ -33,7 +32,6 @@ import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -150,6 +148,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenCompose(
             compiled -> {
               scope.setSingleIndexSearch(findSingleIndexSearch(compiled));
+              if (search.sumsStatistics() && compiled.size() > 1) {
+                return prepareIndicesTogether(scope, listPlans(map, metadata), compiled);
+              }
               List<CompletableFuture<SearchedIndex>> pending = new ArrayList<>(compiled.size());
               for (int i = 0; i < compiled.size(); i++) {
                 pending.add(prepareIndex(scope, getPlan(map, metadata, i), compiled.get(i)));
@@ -167,9 +168,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     if (search.moreLikeThisClauses().isEmpty()) {
       return compiler.compileSearch(scope, target, search, _ -> search, metadata, nowMillis);
     }
-    List<ReadPlan> plans =
-        IntStream.range(0, metadata.size()).mapToObj(i -> getPlan(map, metadata, i)).toList();
-    return new MoreLikeThisPhase(service, scope, search, plans)
+    return new MoreLikeThisPhase(service, scope, search, listPlans(map, metadata))
         .rewriteSearch(requestedTarget)
         .thenCompose(
             searches ->
@@ -184,6 +183,10 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             && search.moreLikeThisClauses().isEmpty()
         ? compiled.getFirst().compiled().getRequest()
         : null;
+  }
+
+  private List<ReadPlan> listPlans(ClusterMap map, List<IndexMetadata> metadata) {
+    return IntStream.range(0, metadata.size()).mapToObj(i -> getPlan(map, metadata, i)).toList();
   }
 
   private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) {
@@ -206,7 +209,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
             && !keys.isEmpty()
             && index.schema().featureVersion().isAtLeast(FeatureVersion.V6);
     SearchStatistics guess =
-        usesHints && mayGuessStatistics() ? service.getHints().guessStatistics(index.id(), keys) : null;
+        usesHints && mayGuessStatistics()
+            ? service.getHints().guessStatistics(index.id(), keys)
+            : null;
     // The only shard of a search scores with its own counts, whatever the guess.
     if (guess != null
         && ((resolvedIndices.size() == 1 && plan.routes().size() == 1)
@@ -224,13 +229,32 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
               if (usesHints) {
                 service.getHints().recordValues(index.id(), keys, values.values(), guess);
               }
-              for (UsedStatistics pinned : target.pinnedStatistics()) {
-                if (pinned.indexId().equals(index.id())) {
-                  pinned.overwriteValues(keys, values.values());
-                }
-              }
-              return createIndex(plan, indexSearch, values, /* isGuessed= */ false);
+              return createCountedIndex(plan, indexSearch, values);
             });
+  }
+
+  /** Gives all indices the sums of their statistics. */
+  private CompletableFuture<List<SearchedIndex>> prepareIndicesTogether(
+      ReadScope scope, List<ReadPlan> plans, List<SearchCompiler.IndexSearch> searches) {
+    trace.enterPhase(Phase.STATISTICS);
+    return statistics
+        .sumKeys(
+            scope, plans, Lists.transform(searches, each -> each.compiled().getStatisticsKeys()))
+        .thenApply(
+            sums ->
+                IntStream.range(0, plans.size())
+                    .mapToObj(i -> createCountedIndex(plans.get(i), searches.get(i), sums.get(i)))
+                    .toList());
+  }
+
+  private SearchedIndex createCountedIndex(
+      ReadPlan plan, SearchCompiler.IndexSearch indexSearch, SearchStatistics counted) {
+    for (UsedStatistics pinned : target.pinnedStatistics()) {
+      if (pinned.indexId().equals(plan.index().id())) {
+        pinned.overwriteValues(indexSearch.compiled().getStatisticsKeys(), counted.values());
+      }
+    }
+    return createIndex(plan, indexSearch, counted, /* isGuessed= */ false);
   }
 
   private boolean mayGuessStatistics() {
@@ -351,7 +375,8 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                     ? List.of()
                     : IntStream.range(0, indices.size())
                         .mapToObj(
-                            i -> indices.get(i).withVerifiedStatistics(outcomes.get(i).statistics()))
+                            i ->
+                                indices.get(i).withVerifiedStatistics(outcomes.get(i).statistics()))
                         .toList());
   }
 

@@ -1,8 +1,5 @@
 package com.kavra.search.cluster.search.query;
 
-import com.kavra.search.engine.search.plan.StatisticsKey;
-import com.kavra.search.model.FeatureVersion;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.serving.ActiveRead;
@@ -17,6 +14,7 @@ import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.SnapshotSearcher;
+import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
@@ -24,6 +22,7 @@ import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -151,7 +150,8 @@ final class NodeSearch {
                 searcher,
                 hints,
                 read,
-                request.toGroupRequest(getCompiledSearch(), statistics, view.snapshot().schema(), groups));
+                request.toGroupRequest(
+                    getCompiledSearch(), statistics, view.snapshot().schema(), groups));
     return read.submitTask(view, request.searchClass(), () -> ResumableTask.fromStep(step));
   }
 
@@ -215,7 +215,8 @@ final class NodeSearch {
     ShardView view = read.getViews().get(viewIndex);
     List<StatisticsKey> keys = getCompiledSearch().getStatisticsKeys();
     boolean isGuessed = counts.length > 0;
-    if (learnsHints && viewIndex == 0
+    if (learnsHints
+        && viewIndex == 0
         && view.snapshot().schema().featureVersion().isAtLeast(FeatureVersion.V6)) {
       hints.recordServedValues(read.getIndexId(), keys, statistics, isGuessed);
     }

@@ -92,7 +92,10 @@ public record QueryRequest(
    * usedStatistics} of this request, whose compiled form is {@code collapsed}. It is never sent.
    */
   QueryRequest toGroupRequest(
-      CompiledSearch collapsed, long[] usedStatistics, IndexSchema schema, QueryMessages.GroupSelection groups) {
+      CompiledSearch collapsed,
+      long[] usedStatistics,
+      IndexSchema schema,
+      QueryMessages.GroupSelection groups) {
     ParsedSearch search =
         GroupSearch.createSearch(json, groups.keys(), /* supportsVersion5= */ true);
     CurrentTask.reserveMemory(Json.estimateParsedBytes(search.json()));

@@ -238,7 +238,8 @@ public final class QueryService {
         replay.recordSearch(read, request);
       }
 
-      return new NodeSearch(environment.searcher(), hints, read, request).runQuery(/* readsLatestState= */ recordsSearches);
+      return new NodeSearch(environment.searcher(), hints, read, request)
+          .runQuery(/* readsLatestState= */ recordsSearches);
     }
 
     /** An expensive search has been admitted, and does not use the queue that is too long. */

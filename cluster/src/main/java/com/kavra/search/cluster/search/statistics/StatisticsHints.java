@@ -1,14 +1,12 @@
 package com.kavra.search.cluster.search.statistics;
 
-import java.util.function.Function;
-import com.kavra.search.engine.search.plan.FeatureStatistics;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.serving.ShardView;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SnapshotSearcher;
+import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountRounding;
 import com.kavra.search.engine.search.statistics.CountTable;
@@ -21,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,9 @@ public final class StatisticsHints {
   private static final long MIN_REPLACED_AGE_TICKS =
       TimeUnit.MILLISECONDS.toNanos(100) / HintTable.TICK_NANOS;
 
-  /** A hint of a field's total that is younger than this identifies statistics of other documents. */
+  /**
+   * A hint of a field's total that is younger than this identifies statistics of other documents.
+   */
   private static final long MAX_TRUSTED_AGE_TICKS =
       TimeUnit.SECONDS.toNanos(10) / HintTable.TICK_NANOS;
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.engine.search.ResumableTask;
@@ -15,6 +16,8 @@ import com.kavra.search.engine.search.suggest.CountSource;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.scheduler.memory.HeapAccount;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +29,8 @@ import java.util.stream.Stream;
  * Supplies searches with cluster-wide term statistics (I7).
  *
  * <p>They are {@link ExactStatistics}, rounded by {@link CountRounding}. A search that uses cached
- * counts assumes the {@link CorpusState} that it will read, and runs again if it was wrong. From feature version 6 on, most searches take their statistics from {@link StatisticsHints} instead.
+ * counts assumes the {@link CorpusState} that it will read, and runs again if it was wrong. From
+ * feature version 6 on, most searches take their statistics from {@link StatisticsHints} instead.
  * Thread-safe.
  */
 public final class StatisticsService {
@@ -96,6 +100,38 @@ public final class StatisticsService {
           CountRounding.roundValues(keys, statistics.values());
           return statistics;
         });
+  }
+
+  /**
+   * Returns for each of {@code plans} the values of its keys, summed over the indices that need the
+   * same key.
+   *
+   * @param keyLists parallel to {@code plans}
+   */
+  public CompletableFuture<List<SearchStatistics>> sumKeys(
+      ReadScope scope, List<ReadPlan> plans, List<List<StatisticsKey>> keyLists) {
+    List<CompletableFuture<CountTable>> tables = new ArrayList<>();
+    for (int i = 0; i < plans.size(); i++) {
+      if (!keyLists.get(i).isEmpty()) {
+        tables.add(reads.countTable(scope, plans.get(i), keyLists.get(i)));
+      }
+    }
+    List<StatisticsKey> allKeys = keyLists.stream().flatMap(List::stream).distinct().toList();
+    return Futures.collectUntilFailure(tables)
+        .thenCompose(counted -> TableSum.addTables(counted, scope::submitTask))
+        .thenCompose(sum -> KeyLookup.lookUpValues(scope, allKeys, sum::getValue))
+        .thenApply(
+            values -> {
+              CountRounding.roundValues(allKeys, values);
+              Map<StatisticsKey, Long> valuesByKey = new HashMap<>();
+              for (int i = 0; i < values.length; i++) {
+                valuesByKey.put(allKeys.get(i), values[i]);
+              }
+              return keyLists.stream()
+                  .map(keys -> keys.stream().mapToLong(valuesByKey::get).toArray())
+                  .map(indexValues -> new SearchStatistics(indexValues, null))
+                  .toList();
+            });
   }
 
   /** Returns the statistics of the index of {@code plan}, which {@code scope} has just searched. */

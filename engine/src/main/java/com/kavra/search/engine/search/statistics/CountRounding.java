@@ -2,9 +2,7 @@ package com.kavra.search.engine.search.statistics;
 
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Rounds the statistics of large text fields. Cached rankings are keyed by their weights, so with

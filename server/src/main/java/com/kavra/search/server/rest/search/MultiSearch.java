@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
@@ -36,6 +37,8 @@ final class MultiSearch {
   private static final int DEFAULT_CONCURRENCY = 8;
 
   private record Item(IndexTarget target, ParsedSearch search) {}
+
+  private record Header(IndexSelector selector, @Nullable String searchType) {}
 
   /** The result of one search, as the fields of its entry in {@code responses}. */
   private sealed interface Outcome {
@@ -61,7 +64,7 @@ final class MultiSearch {
     this.map = map;
     this.searcher = searcher;
     this.format = ResponseFormat.read(request);
-    this.items = readItems(request, format);
+    this.items = readItems(request, format, map);
     Long requested = request.findLong("max_concurrent_searches");
     if (requested != null && requested < 1) {
       throw request.rejectParameter("max_concurrent_searches", "at least 1");
@@ -150,10 +153,11 @@ final class MultiSearch {
     json.writeEndObject();
   }
 
-  private static List<Item> readItems(RestRequest request, ResponseFormat format) {
+  private static List<Item> readItems(RestRequest request, ResponseFormat format, ClusterMap map) {
     byte[] body = request.getRequiredBody();
     SearchRequestParser.checkBodySize(body.length);
-    IndexSelector defaults = IndexSelector.of(request);
+    Header defaults =
+        new Header(IndexSelector.of(request), request.findParameter(SearchType.PARAMETER));
     LineReader lines = new LineReader(body, "msearch");
     List<Item> items = new ArrayList<>();
 
@@ -163,7 +167,7 @@ final class MultiSearch {
         continue;
       }
       boolean hasHeader = !lines.isBlank();
-      IndexSelector selector =
+      Header header =
           hasHeader
               ? JsonCursor.parse(
                   body,
@@ -180,8 +184,10 @@ final class MultiSearch {
       }
       byte[] line =
           Arrays.copyOfRange(body, lines.getOffset(), lines.getOffset() + lines.getLength());
-      ParsedSearch search = SearchBodies.parseSearch(line, request, format);
-      items.add(new Item(PointInTimeEndpoints.selectTarget(selector, search), search));
+      ParsedSearch search =
+          SearchType.applySearchType(
+              SearchBodies.parseSearch(line, request, format), header.searchType(), () -> map);
+      items.add(new Item(PointInTimeEndpoints.selectTarget(header.selector(), search), search));
 
       if (items.size() > MAX_SEARCH_COUNT) {
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -194,7 +200,9 @@ final class MultiSearch {
     return items;
   }
 
-  private static IndexSelector readHeader(JsonCursor cursor, IndexSelector defaults) {
+  private static Header readHeader(JsonCursor cursor, Header defaultHeader) {
+    IndexSelector defaults = defaultHeader.selector();
+    String searchType = defaultHeader.searchType();
     String expression = defaults.expression();
     boolean ignoreUnavailable = defaults.ignoreUnavailable();
     boolean allowNoIndices = defaults.allowNoIndices();
@@ -212,6 +220,7 @@ final class MultiSearch {
                 IndexSelector.includesOpenIndices(
                     String.join(",", cursor.readList(cursor::readString)));
         case "ignore_throttled", Parameters.ROUTING -> cursor.skipValue();
+        case SearchType.PARAMETER -> searchType = cursor.readString();
         case "preference" -> {
           if (Parameters.isShardSubset(cursor.readString())) {
             throw cursor.rejectValue("a value that selects all shards");
@@ -225,7 +234,9 @@ final class MultiSearch {
         }
       }
     }
-    return new IndexSelector(
-        expression, ignoreUnavailable, allowNoIndices, expandWildcards, defaults.indexScope());
+    return new Header(
+        new IndexSelector(
+            expression, ignoreUnavailable, allowNoIndices, expandWildcards, defaults.indexScope()),
+        searchType);
   }
 }

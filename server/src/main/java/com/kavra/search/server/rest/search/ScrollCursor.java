@@ -84,6 +84,9 @@ record ScrollCursor(
     }
     List<Integer> shownKeyIndexes = completeSort(body, request.sort());
     body.put("track_total_hits", true);
+    if (search.sumsStatistics()) {
+      body.put(ParsedSearch.SUMS_STATISTICS_KEY, true);
+    }
     return new ScrollCursor(
         new PinnedIndices(List.of()),
         body,

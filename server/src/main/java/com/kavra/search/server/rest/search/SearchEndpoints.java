@@ -24,12 +24,12 @@ import java.util.concurrent.CompletableFuture;
 /** {@code _search}, {@code _count} and {@code _msearch}. A disconnect cancels the searches. */
 public final class SearchEndpoints {
   /**
-   * Accepted without effect. They tune how OpenSearch fans out; here statistics are always
-   * cluster-wide and results are never partial.
+   * Accepted without effect, except for {@link SearchType}. They tune how OpenSearch fans out; here
+   * statistics are always cluster-wide and results are never partial.
    */
   static final List<String> TUNING_PARAMETERS =
       List.of(
-          "search_type",
+          SearchType.PARAMETER,
           "request_cache",
           "allow_partial_search_results",
           "batched_reduce_size",
@@ -85,7 +85,11 @@ public final class SearchEndpoints {
     long startNanos = System.nanoTime();
     checkParameters(request);
     ResponseFormat format = ResponseFormat.read(request);
-    ParsedSearch search = SearchBodies.parseSearch(request.getBody(), request, format);
+    ParsedSearch search =
+        SearchType.applySearchType(
+            SearchBodies.parseSearch(request.getBody(), request, format),
+            request.findParameter(SearchType.PARAMETER),
+            () -> mapSource.getMap());
     if (request.findParameter("scroll") != null) {
       if (search.pointInTime() != null) {
         throw ErrorType.VALIDATION.createException(
@@ -140,7 +144,11 @@ public final class SearchEndpoints {
   private static void checkParameters(RestRequest request) {
     if (request.hasParameters()) {
       Parameters.checkPreference(request);
-      Parameters.checkChoice(request, "search_type", "query_then_fetch", "dfs_query_then_fetch");
+      Parameters.checkChoice(
+          request,
+          SearchType.PARAMETER,
+          SearchType.SEPARATE_STATISTICS,
+          SearchType.SUMMED_STATISTICS);
     }
   }
 
