@@ -115,7 +115,8 @@ final class LeadPostings {
 
   /** Adds a row of the forward index to {@link #rows}, counts its ids, and returns its class. */
   private int appendRow(long start, int length, int norm) {
-    int[] row = entries = ArrayUtil.growNoCopy(entries, length);
+    entries = ArrayUtil.growNoCopy(entries, length);
+    int[] row = entries;
     forwardIndex.copyRow(start, length, row);
     int leadIndex = 0;
     int firstIndex = 0;
