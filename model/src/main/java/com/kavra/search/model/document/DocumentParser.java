@@ -6,9 +6,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
-import com.kavra.search.model.geo.GeoPointParser;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.ObjectMapping;
 import java.util.Arrays;
@@ -255,8 +253,8 @@ public final class DocumentParser {
       parser.skipChildren();
     } else if (token.isStructStart()
         && !fields.isEmpty()
-        && fields.getFirst().type() == FieldType.GEO_POINT) {
-      parsePoints(path, fields, hasPlainPath);
+        && fields.getFirst().getHandler().hasStructuredValues()) {
+      parseStructuredValues(path, fields, hasPlainPath);
     } else if (token == JsonToken.START_ARRAY) {
       values.recordOtherMember();
       if (fields.isEmpty() && dynamicUpdate.tryAddArrayField(path)) {
@@ -294,8 +292,10 @@ public final class DocumentParser {
     }
   }
 
-  /** Parses an object or an array that is one point, or else an array of points. */
-  private void parsePoints(String path, List<FieldMapping> fields, boolean hasPlainPath) {
+  /**
+   * Parses an object or an array that is one value, such as a point, or else an array of values.
+   */
+  private void parseStructuredValues(String path, List<FieldMapping> fields, boolean hasPlainPath) {
     int offset = getTokenOffset();
     int depth = parser.streamReadContext().getNestingDepth();
     boolean isArray = parser.currentToken() == JsonToken.START_ARRAY;
@@ -308,12 +308,12 @@ public final class DocumentParser {
     }
     String text;
     try {
-      text = isArray ? GeoPointParser.readArrayElements(parser) : GeoPointParser.readText(parser);
+      text = fields.getFirst().getHandler().readStructuredValue(parser, isArray);
     } catch (IllegalArgumentException e) {
       while (parser.streamReadContext().getNestingDepth() >= depth) {
         parser.nextToken();
       }
-      values.addMalformedPoint(fields.getFirst(), String.valueOf(e.getMessage()));
+      values.addMalformedStructure(fields.getFirst(), String.valueOf(e.getMessage()));
       return;
     }
     values.addScalar(

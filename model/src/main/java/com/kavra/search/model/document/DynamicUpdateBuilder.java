@@ -121,7 +121,7 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
       return false;
     }
     DynamicTemplate template = mapping.getOptions().findTemplate(path, null);
-    if (template == null || !template.mapsPoint()) {
+    if (template == null || !template.mapsStructuredValues()) {
       return false;
     }
     var _ = enterObject(path);

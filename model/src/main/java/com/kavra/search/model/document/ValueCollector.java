@@ -1,7 +1,6 @@
 package com.kavra.search.model.document;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultiset;
@@ -15,6 +14,7 @@ import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.LongWidening;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.mapping.TypeHandler;
 import com.kavra.search.model.mapping.Version1Values;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,9 +32,6 @@ final class ValueCollector {
 
   /** The definition that a mapped field needs for the value {@code text}. */
   record FieldChange(FieldMapping field, String text) {}
-
-  /** Lucene's limit on the length of a term. */
-  private static final int MAX_KEYWORD_BYTES = 32_766;
 
   /** Sub-fields and {@code copy_to} multiply a document's scalars, and each value is an object. */
   static final int MAX_VALUE_COUNT = 1_000_000;
@@ -111,8 +108,8 @@ final class ValueCollector {
     }
   }
 
-  /** Ignores an invalid point, or throws a 400. */
-  void addMalformedPoint(FieldMapping field, String cause) {
+  /** Ignores an invalid structured value, or throws a 400. */
+  void addMalformedStructure(FieldMapping field, String cause) {
     if (!field.options().ignoresMalformed()) {
       throw ErrorType.MAPPER_PARSING.createException(
           "failed to parse field [%s] of type [%s]: %s", field.name(), field.type(), cause);
@@ -190,28 +187,30 @@ final class ValueCollector {
           MAX_VALUE_COUNT);
     }
     String text = literal.text;
-    if (isIgnored(field, text)) {
+    TypeHandler handler = field.getHandler();
+    if (handler.ignoresValue(field, text)) {
       hasOnlyMappedScalars = false;
       if (field.type().isNumeric()) {
         addNullValues(List.of(field), literal.offset);
       }
       return;
     }
-    if (field.type() == FieldType.KEYWORD) {
-      checkKeywordLength(field, text);
+    String sizeViolation = handler.findSizeViolation(text);
+    if (sizeViolation != null) {
+      throw createValueError(field, text, sizeViolation);
     }
     int element = levels.isInNestedLevel(field) ? getElements().getElementIndex(field) : 0;
     try {
       checkArgument(
           coercesValues(field) || !literal.isQuoted,
           "expected a number without quotes, since [coerce] is false");
-      // A bare number would pass as a geohash. A null_value has no token.
-      checkArgument(
-          field.type() != FieldType.GEO_POINT || literal.isQuoted || literal.length == 0,
-          "expected a point as an object, an array or a string");
+      // A null_value has no token.
+      if (!literal.isQuoted && literal.length != 0) {
+        handler.checkAcceptsUnquotedValue();
+      }
       FieldMapping definition =
           field.options().isInferred() ? resolveDefinition(field, text) : field;
-      long number = field.type().hasColumn() ? encodeValue(definition, text) : 0;
+      long number = field.hasColumn() ? encodeValue(definition, text) : 0;
       if (values.size() < MAX_VALUE_COUNT || tryAdmitExcessValue(field)) {
         values.add(
             new FieldValue(
@@ -269,20 +268,6 @@ final class ValueCollector {
       excessFieldOrdinals = HashMultiset.create();
     }
     return excessFieldOrdinals.add(field.ordinal(), 1) < MAX_EXCESS_VALUES_PER_FIELD;
-  }
-
-  private static boolean isIgnored(FieldMapping field, String text) {
-    return switch (field.type()) {
-      case TEXT, BOOLEAN, DATE, GEO_POINT -> false;
-      case KEYWORD -> field.options().isAboveIgnoreLimit(text);
-      default -> text.isEmpty();
-    };
-  }
-
-  private static void checkKeywordLength(FieldMapping field, String text) {
-    if (text.length() > MAX_KEYWORD_BYTES / 3 && text.getBytes(UTF_8).length > MAX_KEYWORD_BYTES) {
-      throw createValueError(field, text, "expected at most " + MAX_KEYWORD_BYTES + " bytes");
-    }
   }
 
   static KavraException createValueError(FieldMapping field, String text, String cause) {

@@ -95,8 +95,10 @@ public final class DynamicTemplate {
     return mapping.findValue("null_value") != null || mapping.findValue("copy_to") != null;
   }
 
-  public boolean mapsPoint() {
-    return mapping.path("type").asString("").equals(FieldType.GEO_POINT.toString());
+  /** Returns whether the template's type {@link TypeHandler#hasStructuredValues}. */
+  public boolean mapsStructuredValues() {
+    FieldType type = FieldType.findByName(mapping.path("type").asString(""));
+    return type != null && type.getHandler().hasStructuredValues();
   }
 
   /**

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One mapped field. A numeric, boolean or date value is encoded as a long whose order is the order
- * of the values; every type but long, double, scaled_float and date fits in an int.
+ * of the values.
  *
  * @param ordinal the field's index in {@link Mapping#getFields}, fixed for the life of the index
  * @param name the full dotted name
@@ -15,6 +15,31 @@ import org.jspecify.annotations.Nullable;
  */
 public record FieldMapping(
     int ordinal, String name, FieldType type, FieldOptions options, @Nullable String parentName) {
+
+  public TypeHandler getHandler() {
+    return type.getHandler();
+  }
+
+  /** Returns the handler of a field that {@link #hasColumn}. */
+  public ColumnHandler getColumnHandler() {
+    if (getHandler() instanceof ColumnHandler handler) {
+      return handler;
+    }
+    throw new IllegalStateException(name + " is not numeric");
+  }
+
+  /** Returns the handler of a field whose type {@link FieldType#isNumeric}. */
+  public NumericHandler getNumericHandler() {
+    if (getHandler() instanceof NumericHandler handler) {
+      return handler;
+    }
+    throw new IllegalStateException(name + " is not numeric");
+  }
+
+  /** Returns whether the values are in a column, and so updated in place. */
+  public boolean hasColumn() {
+    return getHandler().hasColumn(this);
+  }
 
   /** Returns the dotted path of this field's values in {@code _source}. */
   public String getSourcePath() {
@@ -45,7 +70,7 @@ public record FieldMapping(
   }
 
   public boolean hasDocValues() {
-    return type != FieldType.TEXT && options.getBoolean("doc_values", true);
+    return getHandler().hasDocValues(this);
   }
 
   public double getScalingFactor() {
@@ -92,7 +117,7 @@ public record FieldMapping(
    * FieldOptions#coerces}.
    */
   public long encodeValue(String text, boolean coerces) {
-    return NumericEncoding.encodeValue(this, text, coerces);
+    return getColumnHandler().encodeValue(this, text, coerces);
   }
 
   /** Returns the number that {@code encoded} stands for: 0 or 1 for a boolean, ms for a date. */
@@ -102,7 +127,9 @@ public record FieldMapping(
 
   /** Returns {@code value} at the precision with which a float or scaled_float field stores it. */
   public double roundToPrecision(double value) {
-    return NumericEncoding.roundToPrecision(this, value);
+    return getHandler() instanceof NumericHandler handler
+        ? handler.roundToPrecision(this, value)
+        : value;
   }
 
   /** Returns the encoding of {@code value} in a double field. */
@@ -128,6 +155,7 @@ public record FieldMapping(
       @Nullable String upper,
       boolean includeUpper,
       long nowMillis) {
-    return NumericEncoding.encodeRange(this, lower, includeLower, upper, includeUpper, nowMillis);
+    return getNumericHandler()
+        .encodeRange(this, lower, includeLower, upper, includeUpper, nowMillis);
   }
 }

@@ -62,7 +62,7 @@ enum FieldParameter {
   /** Returns the parameter {@code key}, or null if a field of {@code type} does not have it. */
   static @Nullable FieldParameter find(String key, FieldType type) {
     for (FieldParameter parameter : values()) {
-      if (parameter.key.equals(key) && parameter.appliesTo(type)) {
+      if (parameter.key.equals(key) && type.getHandler().acceptsParameter(parameter)) {
         return parameter;
       }
     }
@@ -130,29 +130,5 @@ enum FieldParameter {
   private static JsonNode checkValue(JsonNode value, boolean isValid, String expected) {
     checkArgument(isValid, "expected %s", expected);
     return value;
-  }
-
-  private boolean appliesTo(FieldType type) {
-    return switch (this) {
-      case INDEX, STORE, META -> true;
-      case DOC_VALUES, NULL_VALUE -> type != FieldType.TEXT;
-      case ANALYZER,
-          SEARCH_ANALYZER,
-          SEARCH_QUOTE_ANALYZER,
-          POSITION_INCREMENT_GAP,
-          INDEX_PHRASES,
-          INDEX_PREFIXES,
-          TERM_VECTOR,
-          FIELDDATA ->
-          type == FieldType.TEXT;
-      case NORMS, SIMILARITY, INDEX_OPTIONS, EAGER_GLOBAL_ORDINALS -> type.hasTerms();
-      case IGNORE_ABOVE, NORMALIZER -> type == FieldType.KEYWORD;
-      case IGNORE_MALFORMED -> type.hasColumn();
-      case IGNORE_Z_VALUE -> type == FieldType.GEO_POINT;
-      case COPY_TO -> type != FieldType.GEO_POINT;
-      case COERCE -> type.isNumeric() && type != FieldType.BOOLEAN && type != FieldType.DATE;
-      case SCALING_FACTOR -> type == FieldType.SCALED_FLOAT;
-      case FORMAT -> type == FieldType.DATE;
-    };
   }
 }

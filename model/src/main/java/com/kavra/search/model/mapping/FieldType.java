@@ -1,63 +1,71 @@
 package com.kavra.search.model.mapping;
 
+import java.util.Arrays;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
-/** The type of a mapped field. */
+/** The stored identity of a field's type. Its {@link TypeHandler} has the rules. */
+@SuppressWarnings("ImmutableEnumChecker") // Handlers have no mutable state.
 public enum FieldType {
-  TEXT,
-  KEYWORD,
-  LONG,
-  INTEGER,
-  SHORT,
-  BYTE,
-  DOUBLE,
-  FLOAT,
-  SCALED_FLOAT,
-  BOOLEAN,
-  DATE,
-  GEO_POINT;
+  TEXT(new TextHandler()),
+  KEYWORD(new KeywordHandler()),
+  LONG(new IntegerHandler(Long.MIN_VALUE, Long.MAX_VALUE)),
+  INTEGER(new IntegerHandler(Integer.MIN_VALUE, Integer.MAX_VALUE)),
+  SHORT(new IntegerHandler(Short.MIN_VALUE, Short.MAX_VALUE)),
+  BYTE(new IntegerHandler(Byte.MIN_VALUE, Byte.MAX_VALUE)),
+  DOUBLE(new DecimalHandler.OfDouble()),
+  FLOAT(new DecimalHandler.OfFloat()),
+  SCALED_FLOAT(new DecimalHandler.OfScaledFloat()),
+  BOOLEAN(new BooleanHandler()),
+  DATE(new DateHandler()),
+  GEO_POINT(new GeoPointHandler());
 
-  /** How a leaf stores the values of a type. */
-  public enum StorageKind {
-    /** In postings. */
-    TERMS,
-    /** In a column, as longs in the order of the values. */
-    NUMBERS,
-    /** In a column, as longs that have no order. */
-    POINTS
+  private final TypeHandler handler;
+
+  FieldType(TypeHandler handler) {
+    this.handler = handler;
   }
 
-  public StorageKind getStorageKind() {
-    return switch (this) {
-      case TEXT, KEYWORD -> StorageKind.TERMS;
-      case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, SCALED_FLOAT, BOOLEAN, DATE ->
-          StorageKind.NUMBERS;
-      case GEO_POINT -> StorageKind.POINTS;
-    };
+  /** Returns the type that mappings call {@code typeName}, or null if there is none. */
+  static @Nullable FieldType findByName(String typeName) {
+    return Arrays.stream(values())
+        .filter(type -> type.toString().equals(typeName))
+        .findFirst()
+        .orElse(null);
   }
 
+  public TypeHandler getHandler() {
+    return handler;
+  }
+
+  /** Returns whether values are strings. */
   public boolean hasTerms() {
-    return getStorageKind() == StorageKind.TERMS;
+    return handler instanceof TermsHandler;
   }
 
   public boolean hasColumn() {
-    return !hasTerms();
+    return handler instanceof ColumnHandler;
   }
 
   /** Returns whether values are numbers, booleans or dates. */
   public boolean isNumeric() {
-    return getStorageKind() == StorageKind.NUMBERS;
+    return handler instanceof NumericHandler;
   }
 
   public boolean isIntegral() {
-    return this == LONG || this == INTEGER || this == SHORT || this == BYTE;
+    return handler instanceof IntegerHandler;
+  }
+
+  /** Returns whether values are numbers with fractions. */
+  public boolean isDecimal() {
+    return handler instanceof DecimalHandler;
   }
 
   /**
    * Returns whether a long or float field would store the number {@code text} without its fraction.
    */
   public boolean dropsFraction(String text) {
-    return NumericEncoding.dropsFraction(this, text);
+    return handler instanceof NumericHandler numeric && numeric.dropsFraction(text);
   }
 
   /** Returns the name used in mappings. */

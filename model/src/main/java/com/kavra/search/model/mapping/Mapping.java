@@ -107,9 +107,8 @@ public final class Mapping {
   public void checkSupported(FeatureVersion version) {
     options.checkSupportedBy(version);
     for (FieldMapping field : Iterables.concat(fields, options.listSampleFields())) {
-      if (field.type() == FieldType.GEO_POINT) {
-        version.checkSupports(FeatureVersion.V4, "field type [geo_point]");
-      } else if (field.options().isSearchAsYouType()) {
+      field.getHandler().checkSupportedBy(version);
+      if (field.options().isSearchAsYouType()) {
         version.checkSupports(FeatureVersion.V4, "field type [search_as_you_type]");
       }
     }

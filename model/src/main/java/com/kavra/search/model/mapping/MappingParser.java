@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -112,7 +111,7 @@ public final class MappingParser {
             key.equals("type")
                 || (hasShingles && SHINGLE_PARAMETERS.contains(key))
                 || (key.equals("fields")
-                    ? parentName == null && type != FieldType.GEO_POINT
+                    ? parentName == null && type.getHandler().acceptsSubFields()
                     : FieldParameter.find(key, type) != null));
     ObjectNode parameters = Json.MAPPER.createObjectNode();
     for (String key : definition.propertyNames()) {
@@ -130,12 +129,7 @@ public final class MappingParser {
           .put("max_shingle_size", maxShingleSize);
     }
     FieldOptions options = new FieldOptions(parameters).withWeekDates();
-    Double scalingFactor = options.getScalingFactor();
-    if (type == FieldType.SCALED_FLOAT
-        && (scalingFactor == null || !Double.isFinite(scalingFactor) || scalingFactor <= 0)) {
-      throw ErrorType.MAPPER_PARSING.createException(
-          "field [%s] needs a positive [scaling_factor], got [%s]", name, scalingFactor);
-    }
+    type.getHandler().validateOptions(name, options);
     FieldMapping field =
         new FieldMapping(
             0,
@@ -143,7 +137,7 @@ public final class MappingParser {
             type,
             isTypeInferred && parentName == null ? options.asInferred() : options,
             parentName);
-    if (type.hasColumn()) {
+    if (field.hasColumn()) {
       parseParameter(name, parameters, "null_value", value -> field.encodeValue(value.asString()));
     }
     builder.addField(field);
@@ -183,13 +177,12 @@ public final class MappingParser {
   }
 
   private static FieldType parseType(String name, String typeName) {
-    return Arrays.stream(FieldType.values())
-        .filter(type -> type.toString().equals(typeName))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                ErrorType.MAPPER_PARSING.createException(
-                    "No handler for type [%s] declared on field [%s]", typeName, name));
+    FieldType type = FieldType.findByName(typeName);
+    if (type == null) {
+      throw ErrorType.MAPPER_PARSING.createException(
+          "No handler for type [%s] declared on field [%s]", typeName, name);
+    }
+    return type;
   }
 
   private static DynamicMode parseDynamicMode(JsonNode value) {

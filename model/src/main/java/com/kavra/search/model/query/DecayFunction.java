@@ -7,17 +7,13 @@ import static com.kavra.search.model.codec.JsonCursor.require;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.model.geo.DistanceUnits;
 import com.kavra.search.model.geo.GeoPoint;
 import com.kavra.search.model.geo.GeoPointParser;
-import com.kavra.search.model.mapping.DateMath;
+import com.kavra.search.model.mapping.ColumnHandler;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
-import com.kavra.search.model.mapping.TimeValues;
-import java.time.ZoneOffset;
 import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,28 +70,11 @@ public record DecayFunction(
 
   /** Returns this function with dates and durations in milliseconds, or throws a 400. */
   public DecayFunction resolve(FieldMapping mapped, long nowMillis) {
-    ToDoubleFunction<String> distanceParser =
-        switch (mapped.type()) {
-          case DATE -> text -> (double) TimeValues.parseDateDistance(field, text).toMillis();
-          case GEO_POINT -> DistanceUnits::parseMeters;
-          default -> Double::parseDouble;
-        };
+    ColumnHandler handler = mapped.getColumnHandler();
     try {
-      double originValue =
-          switch (mapped.type()) {
-            case DATE ->
-                (double)
-                    DateMath.evaluate(
-                        origin.asText(),
-                        mapped.getDateFormat(),
-                        /* roundUp= */ false,
-                        nowMillis,
-                        ZoneOffset.UTC);
-            case GEO_POINT -> 0;
-            default -> Double.parseDouble(origin.asText());
-          };
-      double length = distanceParser.applyAsDouble(scale.asText());
-      double margin = distanceParser.applyAsDouble(offset.asText());
+      double originValue = handler.parseDecayOrigin(mapped, origin.asText(), nowMillis);
+      double length = handler.parseDecayDistance(field, scale.asText());
+      double margin = handler.parseDecayDistance(field, offset.asText());
       checkArgument(
           length > 0 && margin >= 0 && Double.isFinite(originValue + length + margin),
           "[scale] must be positive, and [offset] at least 0");

@@ -7,7 +7,6 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -179,7 +178,7 @@ public final class SearchScript {
     if ("containsKey/1".equals(node.operand())) {
       return ScriptNode.createConstant(field != null);
     }
-    if (field == null || !field.hasDocValues() || field.type() == FieldType.GEO_POINT) {
+    if (field == null || !field.getHandler().isSortable(field)) {
       // It fails only if it is evaluated, because doc.containsKey may guard it.
       return ScriptNode.createConstant(
           new DocumentValues(
