@@ -133,6 +133,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Update scripts](update-scripts.md)
 - [By-query jobs and live reindexing](jobs.md)
 - [Points in a column](geo-points.md)
+- [One handler for each field type](field-types.md)
 - [Scripts in searches, similar listings and more languages](search-scripts.md)
 - [Composite and percentiles aggregations](composite-and-percentiles.md)
 - [What the importer may infer](importer.md)

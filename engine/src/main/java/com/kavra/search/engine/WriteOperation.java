@@ -98,7 +98,7 @@ public record WriteOperation(
     }
     List<ColumnValue> columnValues = new ArrayList<>(patch.values().size());
     for (FieldValue value : patch.values()) {
-      if (!value.field().type().hasColumn()
+      if (!value.field().hasColumn()
           || !value.hasPlainPath()
           || value.field().parentName() != null
           || value.number() == NumericColumn.ABSENT) {

@@ -7,14 +7,12 @@ import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FieldPatterns;
-import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
-import com.kavra.search.model.geo.GeoPoint;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -24,7 +22,6 @@ import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.QueryParser;
 import com.kavra.search.model.search.HitFields;
 import com.kavra.search.scheduler.CurrentTask;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -102,7 +99,7 @@ final class DocValueFields {
   /** Returns a JSON object with an array for each field that has a value, or null if none has. */
   byte @Nullable [] renderFields(Leaf leaf, int document) {
     if (unsupportedField != null) {
-      SortPlan.checkHasDocValues(unsupportedField);
+      unsupportedField.checkSortable();
     }
     ObjectNode fields = Json.MAPPER.createObjectNode();
     for (String name : metadataFields) {
@@ -179,15 +176,8 @@ final class DocValueFields {
     return values.stream()
         .mapToLong(FieldValue::number)
         .sorted()
-        .<Object>mapToObj(
-            number ->
-                switch (field.type()) {
-                  case BOOLEAN -> number != 0;
-                  case GEO_POINT -> GeoPoint.decode(number).toString();
-                  case DATE -> target.dateFormat().formatMillis(number, ZoneOffset.UTC);
-                  case FLOAT, DOUBLE, SCALED_FLOAT -> field.decodeValue(number);
-                  default -> number;
-                });
+        .mapToObj(
+            number -> field.getColumnHandler().renderDocValue(field, number, target.dateFormat()));
   }
 
   private static DateFormat resolveFormat(

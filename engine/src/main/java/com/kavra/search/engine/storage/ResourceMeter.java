@@ -1,7 +1,5 @@
 package com.kavra.search.engine.storage;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import com.kavra.search.engine.DataSize;
 import com.kavra.search.engine.EngineStatistics;
 import com.kavra.search.engine.segment.Segment;
@@ -11,8 +9,8 @@ import com.kavra.search.engine.storage.state.EngineMemory;
 import com.kavra.search.engine.storage.state.LeafSet;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionTotals;
+import com.kavra.search.model.mapping.ColumnHandler;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import java.util.HashMap;
@@ -37,14 +35,6 @@ final class ResourceMeter {
 
   /** The rest of an undo log is freed when a slow checkpoint, export or search ends. */
   private static final long NORMAL_UNDO_BYTES = 256 << 10;
-
-  private static final ImmutableSet<FieldType> LONG_TYPES =
-      Sets.immutableEnumSet(
-          FieldType.LONG,
-          FieldType.DOUBLE,
-          FieldType.SCALED_FLOAT,
-          FieldType.DATE,
-          FieldType.GEO_POINT);
 
   private final EngineContext context;
   private final Supplier<Mapping> mappingSupplier;
@@ -207,7 +197,9 @@ final class ResourceMeter {
 
   private boolean hasLongValues(int fieldOrdinal) {
     List<FieldMapping> fields = mappingSupplier.get().getFields();
-    return fieldOrdinal >= fields.size() || LONG_TYPES.contains(fields.get(fieldOrdinal).type());
+    return fieldOrdinal >= fields.size()
+        || (fields.get(fieldOrdinal).getHandler() instanceof ColumnHandler handler
+            && !handler.fitsInt());
   }
 
   private long sumCooccurrenceBytes() {

@@ -41,6 +41,31 @@ public record FieldMapping(
     return getHandler().hasColumn(this);
   }
 
+  /** Returns whether the values are analyzed into postings. */
+  public boolean hasPostings() {
+    return getHandler().hasPostings(this);
+  }
+
+  /** Returns whether term, range and text queries accept this field. */
+  public boolean isSearchable() {
+    return getHandler().isSearchable(this);
+  }
+
+  /** Throws a 400 unless {@link #isSearchable}. */
+  public void checkSearchable() {
+    getHandler().checkSearchable(this);
+  }
+
+  /** Returns whether sorts, aggregations and scripts can read the values. */
+  public boolean isSortable() {
+    return getHandler().isSortable(this);
+  }
+
+  /** Throws a 400 unless {@link #isSortable}. */
+  public void checkSortable() {
+    getHandler().checkSortable(this);
+  }
+
   /** Returns the dotted path of this field's values in {@code _source}. */
   public String getSourcePath() {
     return requireNonNullElse(parentName, name);

@@ -43,10 +43,6 @@ public enum FieldType {
     return handler instanceof TermsHandler;
   }
 
-  public boolean hasColumn() {
-    return handler instanceof ColumnHandler;
-  }
-
   /** Returns whether values are numbers, booleans or dates. */
   public boolean isNumeric() {
     return handler instanceof NumericHandler;

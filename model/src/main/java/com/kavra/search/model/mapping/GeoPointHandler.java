@@ -59,24 +59,24 @@ public final class GeoPointHandler extends ColumnHandler {
   }
 
   @Override
-  public boolean isSearchable(FieldMapping field) {
+  boolean isSearchable(FieldMapping field) {
     return false;
   }
 
   @Override
-  public void checkSearchable(FieldMapping field) {
+  void checkSearchable(FieldMapping field) {
     throw ErrorType.INVALID_QUERY.createException(
         "field [%s] is a geo_point, which only [geo_distance] and [geo_bounding_box] can search",
         field.name());
   }
 
   @Override
-  public boolean isSortable(FieldMapping field) {
+  boolean isSortable(FieldMapping field) {
     return false;
   }
 
   @Override
-  public void checkSortable(FieldMapping field) {
+  void checkSortable(FieldMapping field) {
     throw ErrorType.ILLEGAL_ARGUMENT.createException(
         "field [%s] is a geo_point, which only [_geo_distance] can sort and only [geo_distance] can aggregate",
         field.name());

@@ -11,7 +11,7 @@ public abstract sealed class TermsHandler extends TypeHandler permits TextHandle
   }
 
   @Override
-  boolean hasColumn(FieldMapping field) {
-    return false;
+  boolean hasPostings(FieldMapping field) {
+    return true;
   }
 }

@@ -28,7 +28,7 @@ public final class TextHandler extends TermsHandler {
   }
 
   @Override
-  public void checkSortable(FieldMapping field) {
+  void checkSortable(FieldMapping field) {
     throw ErrorType.ILLEGAL_ARGUMENT.createException(
         "field [%s] cannot be sorted or aggregated, because it is a text field; use a keyword field instead, such as the [%s.keyword] that dynamic mapping adds",
         field.name(), field.name());

@@ -36,7 +36,14 @@ public abstract sealed class TypeHandler permits TermsHandler, ColumnHandler {
   // Documents.
 
   /** Returns whether the values of {@code field} are in a column, and so updated in place. */
-  abstract boolean hasColumn(FieldMapping field);
+  boolean hasColumn(FieldMapping field) {
+    return false;
+  }
+
+  /** Returns whether the values of {@code field} are analyzed into postings. */
+  boolean hasPostings(FieldMapping field) {
+    return false;
+  }
 
   /** Returns whether one value may be a JSON object, or an array that starts with a number. */
   public boolean hasStructuredValues() {
@@ -69,12 +76,12 @@ public abstract sealed class TypeHandler permits TermsHandler, ColumnHandler {
   // Queries and sorting.
 
   /** Returns whether term, range and text queries accept {@code field}. */
-  public boolean isSearchable(FieldMapping field) {
+  boolean isSearchable(FieldMapping field) {
     return field.isIndexed() || field.hasDocValues();
   }
 
   /** Throws a 400 unless {@link #isSearchable}. */
-  public void checkSearchable(FieldMapping field) {
+  void checkSearchable(FieldMapping field) {
     if (!isSearchable(field)) {
       throw ErrorType.INVALID_QUERY.createException(
           "Cannot search on field [%s] since it is not indexed", field.name());
@@ -86,12 +93,12 @@ public abstract sealed class TypeHandler permits TermsHandler, ColumnHandler {
   }
 
   /** Returns whether sorts, aggregations and scripts can read the values of {@code field}. */
-  public boolean isSortable(FieldMapping field) {
+  boolean isSortable(FieldMapping field) {
     return hasDocValues(field);
   }
 
   /** Throws a 400 unless {@link #isSortable}. */
-  public void checkSortable(FieldMapping field) {
+  void checkSortable(FieldMapping field) {
     if (!isSortable(field)) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "field [%s] cannot be sorted or aggregated, because its mapping sets [doc_values] to false",

@@ -178,7 +178,7 @@ public final class SearchScript {
     if ("containsKey/1".equals(node.operand())) {
       return ScriptNode.createConstant(field != null);
     }
-    if (field == null || !field.getHandler().isSortable(field)) {
+    if (field == null || !field.isSortable()) {
       // It fails only if it is evaluated, because doc.containsKey may guard it.
       return ScriptNode.createConstant(
           new DocumentValues(

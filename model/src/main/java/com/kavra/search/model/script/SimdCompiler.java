@@ -6,7 +6,14 @@ import static java.lang.Double.longBitsToDouble;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.mapping.BooleanHandler;
+import com.kavra.search.model.mapping.DateHandler;
+import com.kavra.search.model.mapping.DecimalHandler;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.GeoPointHandler;
+import com.kavra.search.model.mapping.IntegerHandler;
+import com.kavra.search.model.mapping.KeywordHandler;
+import com.kavra.search.model.mapping.TextHandler;
 import com.kavra.search.model.script.SimdValue.Column;
 import com.kavra.search.model.script.SimdValue.Constant;
 import com.kavra.search.model.script.SimdValue.Lanes;
@@ -57,14 +64,16 @@ final class SimdCompiler {
       assembler.addInstruction(load);
       int slot = firstFieldSlot + i;
       slots[slot] =
-          switch (fields.get(i).type()) {
-            case KEYWORD ->
+          switch (fields.get(i).getHandler()) {
+            case KeywordHandler _ ->
                 new TermFunction(
                     new ScriptNode(Opcode.VARIABLE, 0, slot, List.of()), 1, load.firstValues());
-            case BOOLEAN -> new Column(ScriptType.BOOLEAN, load);
-            case DATE -> new Column(ScriptType.DATE, load);
-            case DOUBLE, FLOAT, SCALED_FLOAT -> new Column(ScriptType.DOUBLE, load);
-            default -> new Column(ScriptType.LONG, load);
+            case BooleanHandler _ -> new Column(ScriptType.BOOLEAN, load);
+            case DateHandler _ -> new Column(ScriptType.DATE, load);
+            case DecimalHandler _ -> new Column(ScriptType.DOUBLE, load);
+            case IntegerHandler _ -> new Column(ScriptType.LONG, load);
+            case TextHandler _, GeoPointHandler _ ->
+                throw new IllegalStateException(fields.get(i).name() + " is not sortable");
           };
     }
   }

@@ -8,7 +8,6 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.geo.Distances;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.result.ValueFormat;
-import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.geo.DistanceMeasure;
@@ -89,7 +88,7 @@ public record FieldValues(
       FieldMapping substitute = new FieldMapping(0, fieldName, type, FieldOptions.DEFAULTS, null);
       return new FieldValues(substitute, substitute, ValueFormat.UNMAPPED, missing);
     }
-    SortPlan.checkHasDocValues(field);
+    field.checkSortable();
     FieldMapping readField = missing == null ? field : widenToHold(field, missing);
     FieldValues values =
         new FieldValues(field, readField, ValueFormat.forField(readField), missing);

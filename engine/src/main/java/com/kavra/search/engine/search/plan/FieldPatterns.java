@@ -38,7 +38,7 @@ public final class FieldPatterns {
       String pattern = QueryParser.checkSearchable("fields", boosted.pattern());
       for (FieldMapping field :
           pattern.equals(ID_FIELD.name()) ? List.of(ID_FIELD) : listFields(mapping, pattern)) {
-        if (!pattern.contains("*") || ValueQueryCompiler.isSearchable(field)) {
+        if (!pattern.contains("*") || field.isSearchable()) {
           boostsByField.merge(field, boosted.boost(), FieldPatterns::multiplyBoosts);
         }
       }

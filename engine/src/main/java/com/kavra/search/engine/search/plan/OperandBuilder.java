@@ -191,9 +191,7 @@ final class OperandBuilder {
     return matchAnyField(
         Maps.filterKeys(
             boostsByField,
-            field ->
-                (FieldPatterns.hasTerms(field) && ValueQueryCompiler.isSearchable(field))
-                    || !options.lenient()),
+            field -> (FieldPatterns.hasTerms(field) && field.isSearchable()) || !options.lenient()),
         factory);
   }
 

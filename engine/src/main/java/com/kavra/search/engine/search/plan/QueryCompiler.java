@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.script.ComputedFunction;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.ColumnHandler;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -355,7 +356,7 @@ public final class QueryCompiler {
         field == null
             ? input.computeMissingResult() != null && !(input instanceof DecayFunction)
             : (field.type().isNumeric() && (!isFeature || field.options().isRankFeature()))
-                || (field.type() == FieldType.GEO_POINT && input instanceof DecayFunction);
+                || (field.getHandler() instanceof ColumnHandler && input instanceof DecayFunction);
     if (!isSupported) {
       throw ErrorType.INVALID_QUERY.createException(
           "the score function needs a %s field, but [%s] is %s",

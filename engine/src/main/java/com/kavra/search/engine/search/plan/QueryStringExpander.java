@@ -150,8 +150,7 @@ final class QueryStringExpander extends QueryParser {
             resolveFields(fieldName),
             mapped ->
                 !query.words().options().lenient()
-                    || (ValueQueryCompiler.isSearchable(mapped)
-                        && acceptsBounds(mapped, lower, upper))),
+                    || (mapped.isSearchable() && acceptsBounds(mapped, lower, upper))),
         (name, normalizer, boost) ->
             new SearchQuery.Range(
                 name,

@@ -303,7 +303,7 @@ final class TextQueryCompiler {
   }
 
   private QueryPlan compileTarget(AnalyzedText part, Target target, Matching matching) {
-    ValueQueryCompiler.checkSearchable(target.field());
+    target.field().checkSearchable();
     return switch (part) {
       case AnalyzedText.Phrase phrase -> compilePhraseSlots(phrase.slots(), target, matching);
       case AnalyzedText.PhrasePrefix(AnalyzedText text) ->

@@ -9,13 +9,16 @@ import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.ColumnHandler;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.EncodedRange;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.KeywordHandler;
 import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.mapping.TermsHandler;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -62,27 +65,11 @@ final class ValueQueryCompiler {
       throw ErrorType.INVALID_QUERY.createException("this query does not support field [%s]", name);
     }
     if (field != null) {
-      checkSearchable(field);
+      field.checkSearchable();
     } else {
       AuxiliaryFields.checkName(mapping, featureVersion, name);
     }
     return field;
-  }
-
-  static void checkSearchable(FieldMapping field) {
-    if (field.type() == FieldType.GEO_POINT) {
-      throw ErrorType.INVALID_QUERY.createException(
-          "field [%s] is a geo_point, which only [geo_distance] and [geo_bounding_box] can search",
-          field.name());
-    }
-    if (!isSearchable(field)) {
-      throw ErrorType.INVALID_QUERY.createException(
-          "Cannot search on field [%s] since it is not indexed", field.name());
-    }
-  }
-
-  static boolean isSearchable(FieldMapping field) {
-    return (field.isIndexed() || field.hasDocValues()) && field.type() != FieldType.GEO_POINT;
   }
 
   QueryPlan compileTerm(SearchQuery.Term query, Boost boost) {
@@ -183,13 +170,13 @@ final class ValueQueryCompiler {
   }
 
   private QueryPlan matchPresent(FieldMapping field) {
-    if (field.type().hasColumn()) {
-      return matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
-    }
-    // Elements have no lengths of keyword fields.
-    return field.type() == FieldType.KEYWORD && mapping.getLevels().isInNestedLevel(field)
-        ? matchPattern(field, new TermPattern.Between(null, true, null, true))
-        : new QueryPlan.HasTerms(field.name());
+    return switch (field.getHandler()) {
+      case ColumnHandler _ -> matchRange(field, new EncodedRange(Long.MIN_VALUE, Long.MAX_VALUE));
+      // Elements have no lengths of keyword fields.
+      case KeywordHandler _ when mapping.getLevels().isInNestedLevel(field) ->
+          matchPattern(field, new TermPattern.Between(null, true, null, true));
+      case TermsHandler _ -> new QueryPlan.HasTerms(field.name());
+    };
   }
 
   /** In a {@code search_as_you_type} field, a prefix of several words is one of a shingle. */

@@ -4,9 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.script.ScriptField;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,27 +34,14 @@ record ColumnScriptField(FieldMapping field, @Nullable NumericColumn column)
         firstValues[i] = valueCounts[i] == 0 ? 0 : column.getValue(documents[i], 0);
       }
     }
-    if (hasFractions()) {
+    if (field.type().isDecimal()) {
       for (int i = 0; i < count; i++) {
         firstValues[i] = Double.doubleToRawLongBits(field.decodeValue(firstValues[i]));
       }
     }
   }
 
-  private boolean hasFractions() {
-    return field.type() == FieldType.DOUBLE
-        || field.type() == FieldType.FLOAT
-        || field.type() == FieldType.SCALED_FLOAT;
-  }
-
   private Object decodeValue(long encoded) {
-    if (hasFractions()) {
-      return field.decodeValue(encoded);
-    }
-    return switch (field.type()) {
-      case BOOLEAN -> encoded != 0;
-      case DATE -> Instant.ofEpochMilli(encoded);
-      default -> encoded;
-    };
+    return field.getNumericHandler().toScriptValue(field, encoded);
   }
 }

@@ -38,7 +38,7 @@ public final class LeafScript {
   }
 
   static ScriptField openField(FieldMapping field, LeafContext context) {
-    return field.type().hasColumn()
+    return field.hasColumn()
         ? new ColumnScriptField(field, context.getLeaf().getColumn(field.name()))
         : new KeywordScriptField(KeywordOrdinals.loadTermIds(context, field.name()));
   }

@@ -78,7 +78,7 @@ public final class CollapsingCollector implements HitCollector {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "no mapping found for `%s` in order to collapse on", name);
     }
-    SortPlan.checkHasDocValues(field);
+    field.checkSortable();
     if (field.type() == FieldType.DATE || field.type() == FieldType.BOOLEAN) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "[collapse] needs a keyword or a number, but field [%s] is a %s", name, field.type());

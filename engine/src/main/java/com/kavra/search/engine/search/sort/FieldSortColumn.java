@@ -3,6 +3,9 @@ package com.kavra.search.engine.search.sort;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.GeoPointHandler;
+import com.kavra.search.model.mapping.NumericHandler;
+import com.kavra.search.model.mapping.TermsHandler;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.Reader;
@@ -26,9 +29,11 @@ interface FieldSortColumn extends SortColumn {
   }
 
   static FieldSortColumn create(FieldMapping field, SortKey.Field key, boolean hasMixedTypes) {
-    return field.type().isNumeric()
-        ? new NumericSortColumn(field, key, hasMixedTypes)
-        : new KeywordSortColumn(field.name(), key);
+    return switch (field.getHandler()) {
+      case NumericHandler _ -> new NumericSortColumn(field, key, hasMixedTypes);
+      case TermsHandler _ -> new KeywordSortColumn(field.name(), key);
+      case GeoPointHandler _ -> throw new IllegalStateException(field.name() + " is not sortable");
+    };
   }
 
   FieldReader openFieldReader(LeafContext context);

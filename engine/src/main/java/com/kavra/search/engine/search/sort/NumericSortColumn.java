@@ -13,7 +13,6 @@ import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.search.SortKey;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
-import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +40,10 @@ public final class NumericSortColumn implements FieldSortColumn {
     if (key.missingValue() != null) {
       String text = key.missingValue().asText();
       // An integer is the sort value itself, whatever the field's range or date format is.
-      Long integer =
-          switch (field.type()) {
-            case FLOAT, DOUBLE, SCALED_FLOAT -> null;
-            default -> Longs.tryParse(text);
-          };
+      Long integer = field.type().isDecimal() ? null : Longs.tryParse(text);
       missingValue = integer != null ? integer : field.encodeValue(text);
     } else {
-      missingValue =
-          switch (field.type()) {
-            case INTEGER, SHORT, BYTE, BOOLEAN ->
-                isMissingHighest ? Integer.MAX_VALUE : Integer.MIN_VALUE;
-            default -> isMissingHighest ? Long.MAX_VALUE : Long.MIN_VALUE;
-          };
+      missingValue = field.getNumericHandler().getMissingSortValue(isMissingHighest);
     }
   }
 
@@ -143,11 +133,7 @@ public final class NumericSortColumn implements FieldSortColumn {
     if (!Double.isFinite(number)) {
       return number < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
-    return switch (field.type()) {
-      case FLOAT -> NumericUtils.floatToSortableInt((float) number);
-      case DOUBLE -> NumericUtils.doubleToSortableLong(number);
-      default -> Math.round(number * field.getScalingFactor());
-    };
+    return field.getNumericHandler().encodeNearest(field, number);
   }
 
   private SortValue decodeValue(long encoded) {

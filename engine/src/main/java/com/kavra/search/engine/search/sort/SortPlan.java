@@ -147,7 +147,7 @@ public record SortPlan(
       case SortKey.Field id when id.field().equals("_id") -> new IdColumn(id.descending());
       case SortKey.Field fieldKey -> {
         FieldMapping field = resolveField(fieldKey, compiler.getMapping());
-        checkHasDocValues(field);
+        field.checkSortable();
         boolean isMixed =
             compiler.getFeatureVersion().isAtLeast(FeatureVersion.V5) && hasMixedTypes.test(field);
         yield fieldKey.nested() == null && fieldKey.mode().isExtreme()
@@ -155,24 +155,6 @@ public record SortPlan(
             : CombinedSortColumn.compile(field, fieldKey, isMixed, compiler);
       }
     };
-  }
-
-  /** Throws a 400 unless {@code field} can be sorted and aggregated. */
-  public static void checkHasDocValues(FieldMapping field) {
-    if (field.type() == FieldType.GEO_POINT) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "field [%s] is a geo_point, which only [_geo_distance] can sort and only [geo_distance] can aggregate",
-          field.name());
-    }
-    if (!field.hasDocValues()) {
-      throw ErrorType.ILLEGAL_ARGUMENT.createException(
-          "field [%s] cannot be sorted or aggregated, because %s",
-          field.name(),
-          field.type() == FieldType.TEXT
-              ? "it is a text field; use a keyword field instead, such as the [%s.keyword] that dynamic mapping adds"
-                  .formatted(field.name())
-              : "its mapping sets [doc_values] to false");
-    }
   }
 
   private static FieldMapping resolveField(SortKey.Field key, Mapping mapping) {

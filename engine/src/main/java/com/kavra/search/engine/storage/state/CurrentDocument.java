@@ -35,7 +35,7 @@ public record CurrentDocument(OpenLeaf leaf, int document) {
 
   /** Returns whether the leaf's postings or columns have {@code field} for this document. */
   public boolean hasField(FieldMapping field) {
-    if (field.type().hasColumn()) {
+    if (field.hasColumn()) {
       MutableColumn column = leaf.getColumns().getColumn(field.ordinal());
       return column != null && column.openReader(LATEST, document + 1).hasValue(document);
     }

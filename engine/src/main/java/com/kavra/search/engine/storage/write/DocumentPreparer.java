@@ -279,7 +279,7 @@ public final class DocumentPreparer {
     for (List<FieldValue> values : fields) {
       FieldValue first = values.getFirst();
       FieldMapping field = first.field();
-      if (field.type().hasTerms()) {
+      if (!field.hasColumn()) {
         continue;
       }
       if (mapping.getLevels().isInNestedLevel(field)) {
@@ -335,7 +335,7 @@ public final class DocumentPreparer {
   private void analyzeField(
       List<FieldValue> values, FieldTokenSink tokens, List<OverflowField> overflowFields) {
     FieldMapping field = values.getFirst().field();
-    if (field.type().hasColumn()) {
+    if (!field.hasPostings()) {
       return;
     }
     TextAnalyzer analyzer = analyzersByOrdinal.get(field.ordinal()).orElse(null);

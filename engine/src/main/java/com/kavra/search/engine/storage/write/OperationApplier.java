@@ -19,7 +19,6 @@ import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import java.util.Arrays;
 import java.util.List;
@@ -163,7 +162,7 @@ final class OperationApplier {
         && current.getSourceRecordLength() > MAX_UNCOUNTED_RECORD_BYTES
         && operation.columnValues().stream()
             .map(value -> store.getMapping().getFields().get(value.fieldOrdinal()))
-            .anyMatch(field -> field.type() == FieldType.GEO_POINT);
+            .anyMatch(field -> field.getHandler().hasStructuredValues());
   }
 
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
