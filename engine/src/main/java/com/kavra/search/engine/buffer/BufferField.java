@@ -1,6 +1,8 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.forward.TokenRowWriter;
+import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.FieldLengths;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class BufferField implements FieldLengths {
   /** The objects of an empty field. */
   private static final int OVERHEAD_BYTES = 512;
+
+  private static final int MAX_DOCUMENTS_PER_ROW = 8;
+  private static final int SPARE_ROW_COUNT = 16;
 
   private final boolean hasPositions;
   private final int maxTailTokenCount;
@@ -42,6 +48,11 @@ public final class BufferField implements FieldLengths {
   /** Each document's token count plus 1, and 0 if it lacks the field. */
   private volatile char[] lengths = new char[0];
 
+  /** Null unless this is a short text field that many documents have, with one term a position. */
+  private volatile @Nullable TokenRowWriter rows;
+
+  private int rowCount;
+
   BufferField(boolean hasPositions, int maxTailTokenCount, int expectedTermCount, SlicePool pool) {
     this.hasPositions = hasPositions;
     this.maxTailTokenCount = maxTailTokenCount;
@@ -49,6 +60,10 @@ public final class BufferField implements FieldLengths {
     sortedTermIds = new SortedTermIds(terms);
     keywordIds = new BufferTermIds(terms);
     lists = new PostingsLists(pool, expectedTermCount);
+    rows =
+        hasPositions && maxTailTokenCount != BufferChunk.UNLIMITED_TAIL
+            ? new TokenRowWriter(/* expectedRowCount= */ 0, /* meanPositionCount= */ 0)
+            : null;
   }
 
   @Override
@@ -60,6 +75,40 @@ public final class BufferField implements FieldLengths {
   /** Returns the term of each document, or null unless this is a single-valued keyword field. */
   public @Nullable TermIds findTermIds() {
     return hasPositions || keywordIds.isMultiValued() ? null : keywordIds;
+  }
+
+  /**
+   * Returns the forward index, whose term ids are those of {@link #findTermId}, if there is one.
+   */
+  public @Nullable TokenRows findRows() {
+    TokenRowWriter writer = rows;
+    return writer == null ? null : writer.openRows();
+  }
+
+  /** Returns the id of {@code term}, or {@link ByteStringTable#NOT_FOUND}. */
+  public int findTermId(BytesRef term) {
+    return terms.find(term.bytes, term.offset, term.length);
+  }
+
+  /** Returns the occurrences of a term, except those in the tail. */
+  public int estimateOccurrenceCount(int termId) {
+    return lists.getEntryCount(termId);
+  }
+
+  /** Returns the distinct documents below {@code documentCount} that have a term, ascending. */
+  public IntsRef listDocuments(int termId, int documentCount) {
+    IntsRefBuilder entries = new IntsRefBuilder();
+    readOccurrences(termId, new PostingsLists.Cursor(), documentCount, entries);
+    int[] values = entries.ints();
+    int count = 0;
+    for (int i = 0, previous = -1; i < entries.length(); i++) {
+      int document = Occurrences.getDocument(values[i]);
+      values[count] = document;
+      count += document > previous ? 1 : 0;
+      previous = Math.max(previous, document);
+    }
+    entries.setLength(count);
+    return entries.get();
   }
 
   /**
@@ -84,6 +133,7 @@ public final class BufferField implements FieldLengths {
       }
     }
     setLength(document, range.length());
+    addRow(document, tokens, range);
     currentTail.publish();
     if (currentTail.getTokenCount() >= maxTailTokenCount) {
       invertTail(document + 1, maxTailTokenCount + maxTailTokenCount / 2, inversionExecutor);
@@ -152,11 +202,13 @@ public final class BufferField implements FieldLengths {
   }
 
   long getMemoryBytes() {
+    TokenRowWriter rowWriter = rows;
     return OVERHEAD_BYTES
         + terms.getMemoryBytes()
         + lists.getMemoryBytes()
         + tail.getMemoryBytes()
         + keywordIds.getMemoryBytes()
+        + (rowWriter == null ? 0 : rowWriter.getMemoryBytes())
         + (long) lengths.length * Character.BYTES;
   }
 
@@ -187,7 +239,11 @@ public final class BufferField implements FieldLengths {
   /** Fills this empty field from the output of {@link #writeTo}. */
   void readFrom(DataInput input, int documentCount) throws IOException {
     for (int document = 0; document < documentCount; document++) {
-      setLength(document, input.readZInt());
+      int length = input.readZInt();
+      setLength(document, length);
+      if (length != MISSING) {
+        appendRow(document, /* positionCount= */ length, length);
+      }
     }
     for (int remainingTerms = input.readVInt(); remainingTerms > 0; remainingTerms--) {
       byte[] term = new byte[input.readVInt()];
@@ -198,11 +254,41 @@ public final class BufferField implements FieldLengths {
         lists.append(termId, entry);
         if (!hasPositions) {
           keywordIds.addTerm(Occurrences.getDocument(entry), termId);
+        } else if (Occurrences.getPosition(entry) == Occurrences.ESCAPED_POSITION) {
+          rows = null;
+        } else {
+          setRowTerm(Occurrences.getDocument(entry), Occurrences.getPosition(entry), termId);
         }
       }
     }
     newestTail = new UnindexedTail(documentCount, 0);
     tail = newestTail;
+  }
+
+  private void addRow(int document, DocumentTokens tokens, DocumentTokens.Field range) {
+    int lastPosition = range.end() == range.start() ? -1 : tokens.getPosition(range.end() - 1);
+    appendRow(document, lastPosition + 1L, range.length());
+    for (int i = range.start(); i < range.end() && rows != null; i++) {
+      setRowTerm(document, tokens.getPosition(i), tokens.getTerms().getId(i));
+    }
+  }
+
+  private void appendRow(int document, long positionCount, int length) {
+    TokenRowWriter writer = rows;
+    // Each document takes an address, whether or not it has the field.
+    boolean isSparse = document > MAX_DOCUMENTS_PER_ROW * (++rowCount + SPARE_ROW_COUNT);
+    if (writer != null && (isSparse || !writer.tryAppendRow(document, positionCount, length))) {
+      rows = null;
+    }
+  }
+
+  private void setRowTerm(int document, int position, int termId) {
+    TokenRowWriter writer = rows;
+    if (writer != null
+        && termId < TokenRows.MAX_TERM_COUNT
+        && !writer.trySetTerm(document, position, termId)) {
+      rows = null;
+    }
   }
 
   private void setLength(int document, int length) {

@@ -158,6 +158,12 @@ final class PostingsLists {
     return end == null ? Integer.MAX_VALUE : Occurrences.getDocument(pool.get(end.address)) + 1;
   }
 
+  int getEntryCount(int termId) {
+    int[] current = headers;
+    int index = termId * HEADER_LENGTH + ENTRY_COUNT;
+    return index < current.length ? current[index] : 0;
+  }
+
   long getMemoryBytes() {
     return ArraySizes.estimateHeapBytes((long) headers.length * Integer.BYTES);
   }

@@ -33,6 +33,9 @@ public final class SortedPrefix {
   /** The lowest key of each bucket, and then that of the members outside the prefix. */
   private final long[] bucketKeys;
 
+  /** The last of {@link #bucketKeys}. */
+  private final long endKey;
+
   private final long usableVersion;
 
   /**
@@ -53,6 +56,7 @@ public final class SortedPrefix {
     this.inversion = inversion;
     this.documents = documents;
     this.bucketKeys = bucketKeys;
+    this.endKey = bucketKeys[bucketKeys.length - 1];
     this.usableVersion = log.column.getSettledVersion();
     this.updates = new Updates(logPosition, new long[0]);
   }
@@ -72,7 +76,7 @@ public final class SortedPrefix {
    */
   public boolean isStale(int setSize) {
     Updates applied = updates;
-    return applied.entries.length > computeSize(setSize) / 2
+    return isWorn(setSize)
         || !log.isRetained(applied.logPosition)
         || log.getEndPosition() - applied.logPosition > 16L * setSize;
   }
@@ -87,6 +91,47 @@ public final class SortedPrefix {
     long[] entries =
         column.getVersion() < usableVersion ? null : applyUpdates(set, Scratch.getForThread());
     return entries == null ? null : new Cursor(entries);
+  }
+
+  /**
+   * Returns whether updates have added too many entries to the prefix of a set of {@code setSize}.
+   */
+  public boolean isWorn(int setSize) {
+    return updates.entries.length > computeSize(setSize) / 2;
+  }
+
+  /**
+   * Applies the updates that are in the log now, and returns false if it has lost some.
+   *
+   * @param set opens the set that this prefix was built from
+   */
+  public boolean tryApplyUpdates(Supplier<DocumentSet> set) {
+    return applyUpdates(set, Scratch.getForThread()) != null;
+  }
+
+  /**
+   * Adds an update of a member, for an owner that knows the sets of each document and so reads the
+   * log once for all prefixes. One thread at a time calls it.
+   */
+  public void addUpdate(int document, long value) {
+    long key = value ^ inversion;
+    if (key > endKey) {
+      return;
+    }
+    Updates applied = updates;
+    long entry = (long) findBucket(key) << Integer.SIZE | document;
+    int index = ~Arrays.binarySearch(applied.entries, entry);
+    if (index >= 0) {
+      long[] entries = Arrays.copyOf(applied.entries, applied.entries.length + 1);
+      System.arraycopy(applied.entries, index, entries, index + 1, applied.entries.length - index);
+      entries[index] = entry;
+      updates = new Updates(applied.logPosition, entries);
+    }
+  }
+
+  /** Like {@link #openCursor}, if {@link #addUpdate} has had every update of the snapshot. */
+  public @Nullable Cursor openUpdatedCursor(NumericColumn column) {
+    return column.getVersion() < usableVersion ? null : new Cursor(updates.entries);
   }
 
   private long @Nullable [] applyUpdates(Supplier<DocumentSet> set, Scratch scratch) {
@@ -129,7 +174,7 @@ public final class SortedPrefix {
     int[] flags = scratch.borrowInts();
     int[] indexes = scratch.borrowInts();
     // Halves cannot overflow, and the JIT vectorizes a subtraction but no comparison.
-    long halfEndKey = bucketKeys[bucketKeys.length - 1] >> 1;
+    long halfEndKey = endKey >> 1;
     for (int i = 0; i < count; i++) {
       flags[i] = (int) (~(halfEndKey - ((values[i] ^ inversion) >> 1)) >>> 63);
     }
@@ -167,6 +212,21 @@ public final class SortedPrefix {
       while (hasMore() && bucketKeys[nextBucket + 1] < key) {
         nextBucket++;
       }
+    }
+
+    /**
+     * Returns about the number of unread members with a key up to {@code key}, or the maximum int
+     * if the prefix ends before that.
+     */
+    public int countMembersUpTo(long key) {
+      return key >= endKey
+          ? Integer.MAX_VALUE
+          : Math.max(0, findBucket(key) + 1 - nextBucket) * BUCKET_SIZE;
+    }
+
+    /** Returns about the number of unread members in the prefix. */
+    public int countRemainingMembers() {
+      return Math.max(0, documents.length - nextBucket * BUCKET_SIZE);
     }
 
     public boolean hasMore() {

@@ -38,7 +38,7 @@ public final class UpdateLog {
   }
 
   /** Returns the position of the next update. */
-  long getEndPosition() {
+  public long getEndPosition() {
     return endPosition.getAcquire();
   }
 
@@ -46,7 +46,7 @@ public final class UpdateLog {
    * Copies a batch of the updates from position {@code start} to {@code end - 1}, and returns its
    * size. The copy is valid only if {@code start} {@linkplain #isRetained is retained} afterwards.
    */
-  int readBatch(long start, long end, int[] targetDocuments, long[] targetValues) {
+  public int readBatch(long start, long end, int[] targetDocuments, long[] targetValues) {
     int index = (int) (start % documents.length);
     int count =
         (int) Math.min(end - start, Math.min(documents.length - index, targetDocuments.length));
@@ -60,7 +60,7 @@ public final class UpdateLog {
   }
 
   /** Returns whether the writer has not begun to overwrite the update at {@code position}. */
-  boolean isRetained(long position) {
+  public boolean isRetained(long position) {
     VarHandle.loadLoadFence();
     return getEndPosition() - position < documents.length;
   }

@@ -2,6 +2,7 @@ package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.search.aggregation.AggregationPlan;
 import com.kavra.search.engine.search.aggregation.FallbackFields;
+import com.kavra.search.engine.search.flat.FlatQuery;
 import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.plan.CostEstimator;
 import com.kavra.search.engine.search.plan.QueryCompiler;
@@ -43,6 +44,7 @@ public final class CompiledSearch {
   private final @Nullable FieldMapping collapseField;
   private final List<QueryPlan> rescoreQueries;
   private final NamedPlans namedQueries;
+  private final @Nullable FlatQuery flatQuery;
 
   /** {@code compiledQuery}, which refers to {@code weights}, replaces the query of the request. */
   CompiledSearch(
@@ -103,6 +105,10 @@ public final class CompiledSearch {
       compiler.createRepeatCompiler().compileScoring(request.query());
     }
     clauseCount = compiler.getClauseCount();
+    flatQuery =
+        aggregations.isEmpty() && collapseField == null
+            ? FlatQuery.compile(query, postFilter, sort, sortedRange, schema.mapping())
+            : null;
   }
 
   /**
@@ -205,6 +211,11 @@ public final class CompiledSearch {
   /** Returns the range to which the query restricts the first sort key, if it does. */
   @Nullable EncodedRange getSortedRange() {
     return sortedRange;
+  }
+
+  /** Returns the search as the flat executor runs it, or null if only the general one can. */
+  @Nullable FlatQuery getFlatQuery() {
+    return flatQuery;
   }
 
   QueryPlan getPostFilter() {

@@ -4,6 +4,7 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.flat.FlatQuery;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
 import com.kavra.search.engine.search.plan.StatisticsKey;
@@ -27,8 +28,28 @@ import java.util.function.Predicate;
 public final class LeafSearcher implements SnapshotSearcher {
   private final SearchCache cache;
 
+  private final boolean usesFlatExecutor;
+  private final ExecutorCounters counters = new ExecutorCounters();
+
   public LeafSearcher(SearchCache cache) {
+    this(cache, /* usesFlatExecutor= */ true);
+  }
+
+  private LeafSearcher(SearchCache cache, boolean usesFlatExecutor) {
     this.cache = cache;
+    this.usesFlatExecutor = usesFlatExecutor;
+  }
+
+  /**
+   * Returns a searcher without the flat executor. Its answers are the same, and take longer. Use it
+   * only to test that executor, or to repeat the comparison in journal/flat-executor.md.
+   */
+  public static LeafSearcher createGeneral(SearchCache cache) {
+    return new LeafSearcher(cache, /* usesFlatExecutor= */ false);
+  }
+
+  public ExecutorCounters getCounters() {
+    return counters;
   }
 
   @Override
@@ -104,7 +125,15 @@ public final class LeafSearcher implements SnapshotSearcher {
   private ResumableTask<QueryResult> startExecution(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
     SearchState state = SearchState.create(search, statistics, snapshot, scope);
-    SearchExecution execution = new SearchExecution(state, cache, snapshot);
+    FlatQuery flatQuery = search.getFlatQuery();
+    // Only the general executor fails for every field that lacks values, whatever it reads.
+    boolean isFlat =
+        usesFlatExecutor
+            && flatQuery != null
+            && flatQuery.supportsWeights(state.weights())
+            && snapshot.getIncompleteDocumentIds().isEmpty();
+    SearchExecution execution =
+        new SearchExecution(state, isFlat ? flatQuery : null, cache, snapshot, counters);
     return search.getRescoreQueries().isEmpty()
         ? execution
         : execution.thenRun(

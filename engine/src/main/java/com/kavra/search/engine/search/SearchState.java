@@ -1,14 +1,17 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.aggregation.AggregationSet;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.flat.FlatLeaf;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.ValueResolver;
 import com.kavra.search.engine.search.pass.HitCounter;
 import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryParts;
+import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.RankingQuery;
@@ -38,7 +41,8 @@ record SearchState(
     @Nullable HitCollector collector,
     @Nullable RankingQuery rankingQuery,
     HitCounter counter,
-    AggregationSet aggregations) {
+    AggregationSet aggregations)
+    implements FlatLeaf.Binder {
 
   static SearchState create(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
@@ -61,6 +65,35 @@ record SearchState(
             : null,
         new HitCounter(scope.hitCountLimit()),
         new AggregationSet(search.getAggregations(), scope.terms(), scope.samplesValues()));
+  }
+
+  /**
+   * Returns the state for the part of one leaf's work that the flat executor has left.
+   *
+   * @param remainderCollector null if the leaf is ranked
+   */
+  SearchState selectRemainder(@Nullable HitCollector remainderCollector, boolean isCounted) {
+    return new SearchState(
+        search,
+        scope,
+        query,
+        weights,
+        terms,
+        ids,
+        remainderCollector,
+        rankingQuery,
+        isCounted ? new HitCounter(SearchRequest.TRACK_NO_HITS) : counter,
+        aggregations);
+  }
+
+  @Override
+  public Matcher bindFilter(QueryPlan filter, LeafContext context) {
+    return createBinder(context, Matcher.ALL).bindMatcher(filter);
+  }
+
+  @Override
+  public Matcher matchVisibleDocuments(Leaf leaf) {
+    return SearchScope.matchVisibleDocuments(leaf, scope.partitions());
   }
 
   /** Returns a binder of the leaf of {@code context}. */

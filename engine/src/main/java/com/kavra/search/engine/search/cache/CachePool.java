@@ -38,7 +38,7 @@ final class CachePool {
   static final class Region {
     private final EntryList oldestFirst = new EntryList();
     private final AtomicLong usedBytes = new AtomicLong();
-    private long capacityBytes;
+    private volatile long capacityBytes;
   }
 
   /** Each array is immutable. Written under this pool's lock. */
@@ -78,6 +78,11 @@ final class CachePool {
     return ordinaryValues.usedBytes.get() + byteCount <= ordinaryValues.capacityBytes / 2;
   }
 
+  /** Leaves a fifth of the limit to the values that searches cannot do without. */
+  boolean hasRoomForBuiltValue(long byteCount) {
+    return getBuiltBytes() + byteCount <= builtValues.capacityBytes / 5 * 4;
+  }
+
   synchronized boolean canHold(long byteCount) {
     return ENTRY_OVERHEAD_BYTES + byteCount
         <= Math.min(maxEntryBytes, ordinaryValues.capacityBytes);
@@ -115,13 +120,13 @@ final class CachePool {
     if (entry.memoryBytes > entry.region.capacityBytes) {
       return false;
     }
-    evictEntries(entry.region, entry.memoryBytes);
 
     for (CacheEntry sibling : findEntries(entry.key)) {
       if (sibling.scope == entry.scope) {
         remove(sibling);
       }
     }
+    evictEntries(entry.region, entry.memoryBytes);
     CacheEntry[] siblings = findEntries(entry.key);
     CacheEntry[] entries = Arrays.copyOf(siblings, siblings.length + 1);
     entries[siblings.length] = entry;

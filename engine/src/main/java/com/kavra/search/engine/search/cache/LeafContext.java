@@ -86,6 +86,19 @@ public final class LeafContext {
     session.putValue(scope, key, value);
   }
 
+  /** Returns whether {@link #putBuiltValue} can add {@code byteCount} without evicting a value. */
+  public boolean hasRoomForBuiltValue(CacheKey<?> key, long byteCount) {
+    return session.getCache().getPool(key).hasRoomForBuiltValue(byteCount);
+  }
+
+  /**
+   * Caches a value that searches can do without, and that takes so long to build that ordinary
+   * values must not evict it. It replaces the previous value of {@code key}.
+   */
+  public <V extends LeafValue> void putBuiltValue(CacheKey<V> key, V value) {
+    session.putBuiltValue(scope, key, value);
+  }
+
   /**
    * Returns the context of a nested level of the same leaf, or that of its documents. The former is
    * never suspended: a long load there is preempted. It is valid until the time slice ends.

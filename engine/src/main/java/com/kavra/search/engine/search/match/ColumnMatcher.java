@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.geo.EncodedRegion;
 import com.kavra.search.model.mapping.EncodedRange;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The documents whose single value in a column lies in a range. Not thread-safe. */
@@ -56,6 +57,16 @@ public final class ColumnMatcher extends Matcher {
 
   /** Returns the documents of {@code leaf} that have a value in {@code range}. */
   public static Matcher matchRange(Leaf leaf, NumericColumn column, EncodedRange range) {
+    return matchRange(column, range, () -> findIndex(leaf, column));
+  }
+
+  /** Like {@link #matchRange}, for a caller that only probes, and so needs no index. */
+  public static Matcher matchRangeByProbes(NumericColumn column, EncodedRange range) {
+    return matchRange(column, range, () -> null);
+  }
+
+  private static Matcher matchRange(
+      NumericColumn column, EncodedRange range, Supplier<@Nullable RangeIndex> index) {
     long minimum = range.min();
     long maximum = range.max();
     if (minimum == Long.MIN_VALUE && maximum == Long.MAX_VALUE && column.isDense()) {
@@ -63,7 +74,7 @@ public final class ColumnMatcher extends Matcher {
     }
     return column.isMultiValued()
         ? matchAny(column, value -> value >= minimum && value <= maximum)
-        : matchRange(column, minimum, maximum, findIndex(leaf, column));
+        : matchRange(column, minimum, maximum, index.get());
   }
 
   /** Returns the documents whose only value lies in an inclusive range at one end of a sort. */

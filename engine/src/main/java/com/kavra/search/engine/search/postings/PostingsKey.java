@@ -112,7 +112,7 @@ public sealed interface PostingsKey extends LeafKey<Postings> {
   record Phrase(String field, List<PhraseSlot> slots, int slop, boolean isPrefix)
       implements PostingsKey {
     /** Returns whether the phrase has no slop, no prefix, and one term in each slot. */
-    boolean isExact() {
+    public boolean isExact() {
       return slop == 0 && !isPrefix && slots.stream().allMatch(slot -> slot.terms().size() == 1);
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record ColumnOrder(
     NumericColumn column, NumericSortColumn sort, @Nullable EncodedRange requiredRange) {
   /** Returns the lowest key that a hit with a value can have. */
-  long getFirstKey(HitCollector collector) {
+  public long getFirstKey(HitCollector collector) {
     return requiredRange == null
         ? collector.getLowestKey()
         : Math.max(
@@ -24,7 +24,7 @@ public record ColumnOrder(
   }
 
   /** Returns the highest key with which a document that has a value can still be collected. */
-  long getLastKey(HitCollector collector) {
+  public long getLastKey(HitCollector collector) {
     return requiredRange == null
         ? collector.getThreshold()
         : Math.min(
@@ -33,7 +33,7 @@ public record ColumnOrder(
   }
 
   /** Returns whether a document without a value can still be collected. */
-  boolean canMissingValueCompete(HitCollector collector) {
+  public boolean canMissingValueCompete(HitCollector collector) {
     return !column.isDense()
         && requiredRange == null
         && sort.getMissingKey() <= collector.getThreshold();

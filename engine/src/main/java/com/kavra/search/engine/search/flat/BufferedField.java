@@ -1,0 +1,61 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.buffer.BufferField;
+import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.rank.ColumnOrder;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/** A text field of the first {@code documentCount} documents of a buffer chunk. */
+record BufferedField(BufferField field, TokenRows rows, int documentCount) implements FieldIndex {
+  /** The general executor reads a longer list faster, from its cache. */
+  private static final int MAX_OCCURRENCE_COUNT = 8192;
+
+  /** Returns the field {@code name} of {@code leaf}, or null if it has no rows. */
+  static @Nullable BufferedField open(Leaf leaf, String name) {
+    if (!(leaf.getFieldLengths(name) instanceof BufferField field)) {
+      return null;
+    }
+    TokenRows rows = field.findRows();
+    return rows == null ? null : new BufferedField(field, rows, leaf.getMaxDocument());
+  }
+
+  @Override
+  public TokenRows getRows() {
+    return rows;
+  }
+
+  @Override
+  public int findTermId(BytesRef term) {
+    int termId = field.findTermId(term);
+    if (termId == ByteStringTable.NOT_FOUND) {
+      return ABSENT;
+    }
+    return termId < TokenRows.MAX_TERM_COUNT ? termId : TokenRows.NO_TERM;
+  }
+
+  @Override
+  public int estimateDocumentCount(int termId) {
+    return Math.max(1, field.estimateOccurrenceCount(termId));
+  }
+
+  @Override
+  public @Nullable Lead findLead(int termId, LeafContext context) {
+    if (field.estimateOccurrenceCount(termId) > MAX_OCCURRENCE_COUNT) {
+      return null;
+    }
+    IntsRef documents = field.listDocuments(termId, documentCount);
+    return HeapLead.createUnindexed(documents.ints, documents.length);
+  }
+
+  @Override
+  public SortedPrefix.@Nullable Cursor findPrefix(
+      int termId, ColumnOrder order, LeafContext context) {
+    return null;
+  }
+}

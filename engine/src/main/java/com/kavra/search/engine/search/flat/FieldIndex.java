@@ -1,0 +1,31 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.rank.ColumnOrder;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** What the flat executor reads of one text field of one leaf. */
+sealed interface FieldIndex permits SegmentField, BufferedField {
+  /** The id of a term that no document has. */
+  int ABSENT = -2;
+
+  TokenRows getRows();
+
+  /**
+   * Returns the id of {@code term} in the rows, {@link #ABSENT}, or {@link TokenRows#NO_TERM} if
+   * only its postings tell which documents have it.
+   */
+  int findTermId(BytesRef term);
+
+  /** Returns about the number of documents that have a term, and at least 1. */
+  int estimateDocumentCount(int termId);
+
+  /** Returns the documents of a term, or null if they are too many to list without an index. */
+  @Nullable Lead findLead(int termId, LeafContext context);
+
+  /** Returns a term's first documents in {@code order}, if they are indexed for the snapshot. */
+  SortedPrefix.@Nullable Cursor findPrefix(int termId, ColumnOrder order, LeafContext context);
+}

@@ -1,0 +1,75 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.search.cache.CacheKey;
+import com.kavra.search.engine.search.cache.GradualValue;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.LeafValue;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The cache key of a segment's {@link SegmentField}, and of its unfinished build. */
+record FieldKey(String name) implements CacheKey<LeafValue> {
+  /** The value of a field that can have no rows. */
+  private static final LeafValue UNSUPPORTED = () -> 0;
+
+  @Override
+  public long getMemoryBytes() {
+    return name.length();
+  }
+
+  /**
+   * Returns the index of this field in the leaf of {@code context}, or null if it has none yet. A
+   * call that finds none does a part of the build, if the cache has room for the result.
+   *
+   * @param terms the field in that leaf
+   */
+  @Nullable FieldIndex findIndex(FieldTerms terms, LeafContext context) {
+    if (!(terms instanceof StoredField stored)) {
+      return BufferedField.open(context.getLeaf(), name);
+    }
+    LeafValue value = context.findOptionalValue(this);
+    if (value instanceof SegmentField field) {
+      return field;
+    }
+    if (value == null && SegmentFieldBuilder.isSupported(stored)) {
+      value = startBuild(stored, context);
+    }
+    return value instanceof GradualValue<?> build ? continueBuild(build, stored, context) : null;
+  }
+
+  private @Nullable LeafValue startBuild(StoredField stored, LeafContext context) {
+    long memoryBytes = SegmentFieldBuilder.estimateMemoryBytes(stored);
+    if (!context.hasRoomForBuiltValue(this, memoryBytes)) {
+      return null;
+    }
+    LeafValue build = createBuild(stored, context);
+    context.putBuiltValue(this, build);
+    return build;
+  }
+
+  private @Nullable SegmentField continueBuild(
+      GradualValue<?> build, StoredField stored, LeafContext context) {
+    Object result;
+    try {
+      result = build.findValue();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // The failure may be this search's own, and the builder cannot continue after it.
+      context.putBuiltValue(this, createBuild(stored, context));
+      throw e;
+    }
+    if (!(result instanceof Optional<?> outcome)) {
+      return null;
+    }
+    SegmentField field = (SegmentField) outcome.orElse(null);
+    context.putBuiltValue(this, field == null ? UNSUPPORTED : field);
+    return field;
+  }
+
+  private LeafValue createBuild(StoredField stored, LeafContext context) {
+    return new GradualValue<>(
+        new SegmentFieldBuilder(this, stored, context.getLeaf().findCooccurrences(name)),
+        SegmentFieldBuilder.estimateMemoryBytes(stored));
+  }
+}

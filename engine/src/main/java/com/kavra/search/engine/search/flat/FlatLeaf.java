@@ -1,0 +1,258 @@
+package com.kavra.search.engine.search.flat;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.match.ColumnMatcher;
+import com.kavra.search.engine.search.match.Matcher;
+import com.kavra.search.engine.search.pass.HitCounter;
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.rank.ColumnOrder;
+import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.sort.NumericSortColumn;
+import com.kavra.search.model.mapping.EncodedRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a {@link FlatQuery} in one leaf, within one time slice, where it can be preempted. It opens
+ * each clause and each filter only when a candidate needs it. Not thread-safe.
+ *
+ * <p>Ranking and counting each give up if the leaf lacks an index, or if they would evaluate so
+ * many candidates that the general executor is faster. That one then continues with the threshold
+ * that has been reached.
+ */
+public final class FlatLeaf {
+  /** About 0.3 ms of candidates. */
+  private static final int MAX_RANKED_CANDIDATES = 8192;
+
+  private static final int MAX_RANKED_CANDIDATES_PER_HIT = 32;
+
+  /** The general executor counts more matches faster, a word at a time. */
+  private static final int MAX_COUNTED_CANDIDATES = 4096;
+
+  final LeafContext context;
+  private final FlatQuery query;
+  private final TermWeight[] weights;
+  private final Binder binder;
+
+  // By clause. An opened clause is null if the leaf lacks its field, or the index of that.
+  private final @Nullable LeafClause[] clauses;
+  private int openedClauseMask;
+  private int unindexedClauseMask;
+
+  /** The filters of the query, and then the visible documents. Each is null until it is needed. */
+  private final @Nullable Matcher[] filters;
+
+  /** Gives the conditions that the two executors evaluate alike. */
+  public interface Binder {
+    /** Returns the documents of the leaf of {@code context} that match {@code filter}. */
+    Matcher bindFilter(QueryPlan filter, LeafContext context);
+
+    /** Returns the live documents of {@code leaf} in the partitions that are searched. */
+    Matcher matchVisibleDocuments(Leaf leaf);
+  }
+
+  /** The loads of {@code context} must not suspend it. */
+  public FlatLeaf(FlatQuery query, TermWeight[] weights, Binder binder, LeafContext context) {
+    this.query = query;
+    this.weights = weights;
+    this.binder = binder;
+    this.context = context;
+    clauses = new LeafClause[query.clauses.size()];
+    filters = new Matcher[query.filters.size() + 1];
+  }
+
+  /**
+   * Passes the competitive hits to {@code collector}. Returns null if those were all, and otherwise
+   * the collector to which the general executor must pass the leaf's hits.
+   */
+  public @Nullable HitCollector rankHits(HitCollector collector, Scratch scratch) {
+    collector.startLeaf(context);
+    DistinctCollector distinct = new DistinctCollector(collector);
+    int maxCandidateCount =
+        MAX_RANKED_CANDIDATES + MAX_RANKED_CANDIDATES_PER_HIT * collector.getLimit();
+    HitBatch batch =
+        new HitBatch(this, distinct, query.sortColumn == null, maxCandidateCount, scratch);
+    boolean isComplete = true;
+    for (int index = 0; index < clauses.length && isComplete; index++) {
+      isComplete =
+          query.sortColumn == null
+              ? tryRankByScore(index, batch)
+              : tryRankByColumn(index, query.sortColumn, batch);
+    }
+    batch.releaseArrays();
+    return isComplete ? null : distinct.getRemainderCollector();
+  }
+
+  /** Adds the leaf's hits to {@code counter}, or returns false having added none. */
+  public boolean tryCountHits(HitCounter counter, Scratch scratch) {
+    boolean hasSeveralLeads =
+        clauses.length > 1
+            || query.clauses.getFirst().minimumCount() < query.clauses.getFirst().terms().length;
+    CountBatch batch =
+        new CountBatch(
+            this, counter.getRemainingCount(), hasSeveralLeads, MAX_COUNTED_CANDIDATES, scratch);
+    boolean isComplete = true;
+    for (int index = 0; index < clauses.length && isComplete; index++) {
+      isComplete = tryCountClause(index, batch);
+    }
+    batch.releaseArrays();
+    if (!isComplete && batch.getMissingCount() > 0) {
+      return false;
+    }
+    counter.addHits(batch.getHitCount());
+    if (!isComplete) {
+      counter.markInexact();
+    }
+    return true;
+  }
+
+  /** Moves the visible documents that pass every filter to the start, and returns their number. */
+  int retainFiltered(int[] documents, int count, Scratch scratch) {
+    int keptCount = count;
+    for (int index = 0; index < filters.length && keptCount > 0; index++) {
+      keptCount = getFilter(index).retain(documents, keptCount, scratch);
+    }
+    return keptCount;
+  }
+
+  /** Like {@link #retainFiltered}, for distinct documents with parallel {@code scores}. */
+  int retainFiltered(int[] documents, int count, float[] scores, Scratch scratch) {
+    int[] candidates = scratch.borrowInts();
+    System.arraycopy(documents, 0, candidates, 0, count);
+    int keptCount = retainFiltered(documents, count, scratch);
+    for (int i = 0, keptIndex = 0; keptIndex < keptCount; i++) {
+      scores[keptIndex] = scores[i];
+      keptIndex += candidates[i] == documents[keptIndex] ? 1 : 0;
+    }
+    scratch.release(candidates);
+    return keptCount;
+  }
+
+  /**
+   * Raises {@code scores}, which are those of {@code source}, to those of the best clause. Returns
+   * false if that needs a field without an index.
+   */
+  boolean tryRaiseScores(
+      LeafClause source, int[] documents, int count, float[] scores, Scratch scratch) {
+    if (clauses.length == 1) {
+      return true;
+    }
+    float minScore = Float.POSITIVE_INFINITY;
+    for (int i = 0; i < count; i++) {
+      minScore = Math.min(minScore, scores[i]);
+    }
+    for (int index = 0; index < clauses.length; index++) {
+      if (source == clauses[index]
+          || query.clauses.get(index).computeScoreLimit(weights) <= minScore) {
+        continue;
+      }
+      LeafClause other = findClause(index);
+      if (other != null) {
+        float[] otherScores = scratch.borrowFloats();
+        other.scoreDocuments(documents, count, otherScores, scratch);
+        for (int i = 0; i < count; i++) {
+          scores[i] = Math.max(scores[i], otherScores[i]);
+        }
+        scratch.release(otherScores);
+      } else if (isUnindexed(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryRankByScore(int clauseIndex, HitBatch batch) {
+    TextClause text = query.clauses.get(clauseIndex);
+    if (text.computeScoreLimit(weights) < batch.collector.getMinCompetitiveScore()) {
+      return true;
+    }
+    LeafClause clause = findClause(clauseIndex);
+    for (int rank = 0; clause != null && rank < clause.getLeadCount(); rank++) {
+      if (!ScoreScan.tryRankLead(clause, rank, batch)) {
+        return false;
+      }
+    }
+    return !isUnindexed(clauseIndex);
+  }
+
+  /** The most frequent term comes first, since it gives the tightest threshold. */
+  private boolean tryRankByColumn(int clauseIndex, NumericSortColumn sort, HitBatch batch) {
+    LeafClause clause = findClause(clauseIndex);
+    if (clause == null || clause.getLeadCount() == 0) {
+      return !isUnindexed(clauseIndex);
+    }
+    NumericColumn column = context.getLeaf().getColumn(sort.getFieldName());
+    ColumnOrder order = column == null ? null : new ColumnOrder(column, sort, query.sortedRange);
+    for (int rank = clause.getLeadCount() - 1; rank >= 0; rank--) {
+      if (!ColumnScan.tryRankLead(clause, rank, order, batch)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether {@code batch} has had every match of a clause. */
+  private boolean tryCountClause(int clauseIndex, CountBatch batch) {
+    LeafClause clause = findClause(clauseIndex);
+    for (int rank = clause == null ? -1 : clause.getLeadCount() - 1; rank >= 0; rank--) {
+      Lead lead = requireNonNull(clause).findLead(rank, context);
+      if (lead == null) {
+        return false;
+      }
+      PositionScan scan = PositionScan.open(clause, rank, lead, batch.scratch);
+      if (Math.min(scan.estimateCount(), (float) batch.getMissingCount())
+          > (float) batch.getRemainingCount()) {
+        return false;
+      }
+      batch.startLead(clause);
+      if (!scan.isEmpty() && !scan.listPositions(batch, batch.scratch)) {
+        return false;
+      }
+    }
+    return !isUnindexed(clauseIndex);
+  }
+
+  /** Returns null if no document has the clause's field, or if it {@link #isUnindexed}. */
+  private @Nullable LeafClause findClause(int index) {
+    if ((openedClauseMask >>> index & 1) == 0) {
+      openedClauseMask |= 1 << index;
+      TextClause clause = query.clauses.get(index);
+      FieldTerms terms = context.getLeaf().getTerms(clause.field().name());
+      if (terms != null) {
+        clauses[index] = LeafClause.open(clause, weights, terms, context);
+        unindexedClauseMask |= clauses[index] == null ? 1 << index : 0;
+      }
+    }
+    return clauses[index];
+  }
+
+  private boolean isUnindexed(int clauseIndex) {
+    return (unindexedClauseMask >>> clauseIndex & 1) != 0;
+  }
+
+  private Matcher getFilter(int index) {
+    Matcher filter = filters[index];
+    if (filter == null) {
+      filter =
+          index == query.filters.size()
+              ? binder.matchVisibleDocuments(context.getLeaf())
+              : bindFilter(query.filters.get(index));
+      filters[index] = filter;
+    }
+    return filter;
+  }
+
+  private Matcher bindFilter(QueryPlan plan) {
+    if (plan instanceof QueryPlan.InRange(String field, EncodedRange range)) {
+      NumericColumn column = context.getLeaf().getColumn(field);
+      return column == null ? Matcher.NONE : ColumnMatcher.matchRangeByProbes(column, range);
+    }
+    return binder.bindFilter(plan, context);
+  }
+}

@@ -1,0 +1,139 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.search.plan.QueryPlan;
+import com.kavra.search.engine.search.postings.PostingsKey;
+import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.NumericSortColumn;
+import com.kavra.search.engine.search.sort.SortPlan;
+import com.kavra.search.model.mapping.EncodedRange;
+import com.kavra.search.model.mapping.Mapping;
+import com.kavra.search.model.search.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search that the flat executor can run: a document matches any of a few {@link TextClause}s and
+ * every filter, and scores by its best clause. The order is led by the score or by a numeric
+ * column. Immutable.
+ */
+public final class FlatQuery {
+  private static final int MAX_CLAUSE_COUNT = 4;
+  private static final int MAX_FILTER_COUNT = 16;
+
+  final List<TextClause> clauses = new ArrayList<>(2);
+
+  /** Each is cheap to bind and to probe. Those on postings precede those on columns. */
+  final List<QueryPlan> filters = new ArrayList<>();
+
+  /** Null if the order is led by descending score. */
+  final @Nullable NumericSortColumn sortColumn;
+
+  /** The range to which the filters restrict {@link #sortColumn}, if they do. */
+  final @Nullable EncodedRange sortedRange;
+
+  private FlatQuery(@Nullable NumericSortColumn sortColumn, @Nullable EncodedRange sortedRange) {
+    this.sortColumn = sortColumn;
+    this.sortedRange = sortedRange;
+  }
+
+  /**
+   * Returns the flat form of a search without aggregations or collapsing, if it has one.
+   *
+   * @param sortedRange the range to which {@code query} restricts the first sort key, if it does
+   */
+  public static @Nullable FlatQuery compile(
+      QueryPlan query,
+      QueryPlan postFilter,
+      SortPlan sort,
+      @Nullable EncodedRange sortedRange,
+      Mapping mapping) {
+    if (!isSupported(sort)) {
+      return null;
+    }
+    FlatQuery flat =
+        new FlatQuery(
+            sort.columns().getFirst() instanceof NumericSortColumn column ? column : null,
+            sortedRange);
+    return flat.tryAddQuery(query, mapping) && flat.tryAddFilter(postFilter) ? flat : null;
+  }
+
+  /** Returns whether {@code weights} are plain BM25, without the base score of a fuzzy word. */
+  public boolean supportsWeights(TermWeight[] weights) {
+    for (TermWeight weight : weights) {
+      if (weight.baseFactor() != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The columns of other sorts load field data, which can suspend a search. */
+  private static boolean isSupported(SortPlan sort) {
+    for (int i = 1; i < sort.columns().size(); i++) {
+      if (!(sort.columns().get(i) instanceof NumericSortColumn)
+          && !(sort.keys().get(i) instanceof SortKey.Doc)) {
+        return false;
+      }
+    }
+    return sort.isLedByRelevance()
+        || (sort.columns().getFirst() instanceof NumericSortColumn && !sort.needsScores());
+  }
+
+  private boolean tryAddQuery(QueryPlan plan, Mapping mapping) {
+    if (plan instanceof QueryPlan.Filtered filtered) {
+      return tryAddFilters(filtered) && tryAddQuery(filtered.query(), mapping);
+    }
+    List<QueryPlan> alternatives =
+        plan instanceof QueryPlan.Max max && max.tieBreaker() == 0 ? max.clauses() : List.of(plan);
+    if (alternatives.isEmpty() || alternatives.size() > MAX_CLAUSE_COUNT) {
+      return false;
+    }
+    for (QueryPlan alternative : alternatives) {
+      TextClause clause = TextClause.compile(alternative, mapping);
+      if (clause == null || (sortColumn == null && !clause.isScored())) {
+        return false;
+      }
+      clauses.add(clause);
+    }
+    return true;
+  }
+
+  private boolean tryAddFilters(QueryPlan.Filtered plan) {
+    for (QueryPlan filter : plan.filters()) {
+      if (!tryAddFilter(filter)) {
+        return false;
+      }
+    }
+    for (QueryPlan exclusion : plan.exclusions()) {
+      if (!isProbedCheaply(exclusion) || filters.size() == MAX_FILTER_COUNT) {
+        return false;
+      }
+      filters.add(new QueryPlan.Filtered(new QueryPlan.All(), List.of(), List.of(exclusion)));
+    }
+    return true;
+  }
+
+  private boolean tryAddFilter(QueryPlan plan) {
+    if (plan instanceof QueryPlan.Filtered filtered) {
+      return tryAddFilters(filtered) && tryAddFilter(filtered.query());
+    }
+    if (plan instanceof QueryPlan.Constant constant) {
+      return tryAddFilter(constant.filter());
+    }
+    if (isProbedCheaply(plan) && filters.size() < MAX_FILTER_COUNT) {
+      filters.add(plan instanceof QueryPlan.InPostings ? 0 : filters.size(), plan);
+      return true;
+    }
+    return plan instanceof QueryPlan.All;
+  }
+
+  private static boolean isProbedCheaply(QueryPlan plan) {
+    return switch (plan) {
+      case QueryPlan.InRange _, QueryPlan.HasTerms _ -> true;
+      case QueryPlan.InPostings(PostingsKey key) -> key instanceof PostingsKey.SingleTerm;
+      case QueryPlan.Constant constant -> isProbedCheaply(constant.filter());
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,123 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
+import com.kavra.search.scheduler.CurrentTask;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
+/** Builds a {@link HeapLead} from the rows of a term's documents. Not thread-safe. */
+final class HeapLeadBuilder {
+  /** The documents, their signatures and their sort keys. */
+  private static final long BYTES_PER_DOCUMENT = 20;
+
+  /** Inverts the frequencies of a class, so that the highest sort first. */
+  private static final int FREQUENCY_MASK = 0xFFFF00;
+
+  private final int leadId;
+  private final TokenRows rows;
+  private final int[] documents;
+  private final long[] signatures;
+
+  /** For each document, its class with inverted frequencies above its index. */
+  private final long[] sortKeys;
+
+  private HeapLeadBuilder(int leadId, TokenRows rows, int size) {
+    this.leadId = leadId;
+    this.rows = rows;
+    documents = new int[size];
+    signatures = new long[size];
+    sortKeys = new long[size];
+  }
+
+  /** Returns the lead of the term with {@code leadId}, which has {@code members}. */
+  static HeapLead buildLead(int leadId, DocumentSet members, TokenRows rows) {
+    long temporaryBytes = BYTES_PER_DOCUMENT * members.getSize();
+    CurrentTask.reserveMemory(temporaryBytes);
+    HeapLeadBuilder builder = new HeapLeadBuilder(leadId, rows, members.getSize());
+    builder.readRows(new DocumentSetReader(members), Scratch.getForThread());
+    HeapLead lead = builder.createLead();
+    CurrentTask.releaseMemory(temporaryBytes);
+    return lead;
+  }
+
+  private void readRows(DocumentSetReader members, Scratch scratch) {
+    int[] batch = scratch.borrowInts();
+    int[] starts = scratch.borrowInts();
+    int[] wordCounts = scratch.borrowInts();
+    for (int index = 0; members.hasMore(); ) {
+      CurrentTask.pollPreemption();
+      int count = members.readBatch(batch);
+      System.arraycopy(batch, 0, documents, index, count);
+      rows.locateRows(batch, count, starts, wordCounts);
+      for (int i = 0; i < count; i++) {
+        readRow(index++, starts[i], wordCounts[i]);
+      }
+    }
+    scratch.release(wordCounts);
+    scratch.release(starts);
+    scratch.release(batch);
+  }
+
+  private void readRow(int index, int start, int wordCount) {
+    long signature = 0;
+    int leadFrequency = 0;
+    int otherFrequency = 1;
+    int previousId = TokenRows.NO_TERM;
+    for (int position = 0; position < TokenRows.countPositions(wordCount); position++) {
+      int termId = rows.getTermId(start, position);
+      if (termId == leadId) {
+        leadFrequency++;
+        if (isListed(previousId)) {
+          signature |= HeapLead.computeSignature(previousId, Lead.Relation.PRECEDES_LEAD);
+        }
+      } else if (isListed(termId)) {
+        long bits = HeapLead.computeSignature(termId, Lead.Relation.CONTAINS);
+        int frequency =
+            (signature & bits) == bits ? rows.countOccurrences(start, wordCount, termId) : 1;
+        otherFrequency = Math.max(otherFrequency, frequency);
+        signature |= bits;
+        if (frequency > 1) {
+          signature |= HeapLead.computeSignature(termId, Lead.Relation.REPEATS);
+        }
+        if (previousId == leadId) {
+          signature |= HeapLead.computeSignature(termId, Lead.Relation.FOLLOWS_LEAD);
+        }
+      }
+      previousId = termId;
+    }
+    signatures[index] = signature;
+    int scoreClass = Lead.packClass(leadFrequency, otherFrequency, rows.getNorm(start));
+    sortKeys[index] = (long) (scoreClass ^ FREQUENCY_MASK) << Integer.SIZE | index;
+  }
+
+  private boolean isListed(int termId) {
+    return termId != TokenRows.NO_TERM && termId < leadId;
+  }
+
+  private HeapLead createLead() {
+    Arrays.sort(sortKeys);
+    CurrentTask.pollPreemption();
+    int size = documents.length;
+    int wordCount = DocumentSet.countWords(size);
+    int[] sortedDocuments = new int[size];
+    long[] slices = new long[Long.SIZE * wordCount];
+    IntArrayList runs = new IntArrayList();
+    for (int position = 0; position < size; position++) {
+      int index = (int) sortKeys[position];
+      sortedDocuments[position] = documents[index];
+      for (long bits = signatures[index]; bits != 0; bits &= bits - 1) {
+        slices[Long.numberOfTrailingZeros(bits) * wordCount + position / Long.SIZE] |=
+            1L << position;
+      }
+      int classKey = (int) (sortKeys[position] >>> Integer.SIZE);
+      if (position + 1 == size || sortKeys[position + 1] >>> Integer.SIZE != classKey) {
+        runs.add(classKey ^ FREQUENCY_MASK);
+        runs.add(position + 1);
+      }
+    }
+    return new HeapLead(sortedDocuments, size, runs.toIntArray(), leadId, slices);
+  }
+}

@@ -1,0 +1,264 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.rank.ColumnOrder;
+import com.kavra.search.engine.search.score.Scorer;
+import com.kavra.search.engine.search.score.TermWeight;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link TextClause} in one leaf: its terms from the rarest, and the exact evaluation of
+ * documents. A term's <em>rank</em> is its index in that order, in which absent terms have none.
+ * Every match has one of the first {@link #getLeadCount} terms. Not thread-safe.
+ */
+final class LeafClause {
+  final TextClause clause;
+  private final FieldIndex field;
+  private final TermWeight[] weights;
+
+  // By the index of a term in the clause.
+  private final int[] termIds;
+  private final int[] documentCounts;
+  private final @Nullable RareTerm[] rareTerms;
+
+  /** By rank, the index of the term. */
+  private final int[] termIndexes;
+
+  private int presentCount;
+
+  private LeafClause(TextClause clause, FieldIndex field, TermWeight[] weights) {
+    this.clause = clause;
+    this.field = field;
+    this.weights = weights;
+    int termCount = clause.terms().length;
+    termIds = new int[termCount];
+    documentCounts = new int[termCount];
+    rareTerms = new RareTerm[termCount];
+    termIndexes = new int[termCount];
+  }
+
+  /**
+   * Returns {@code clause} in the leaf of {@code context}, or null if its field has no index there.
+   *
+   * @param terms the clause's field in that leaf
+   */
+  static @Nullable LeafClause open(
+      TextClause clause, TermWeight[] weights, FieldTerms terms, LeafContext context) {
+    FieldIndex field = clause.field().findIndex(terms, context);
+    if (field == null) {
+      return null;
+    }
+    LeafClause opened = new LeafClause(clause, field, weights);
+    return opened.tryFindTerms(terms) ? opened : null;
+  }
+
+  int getPresentCount() {
+    return presentCount;
+  }
+
+  int getLeadCount() {
+    return Math.max(0, presentCount - clause.minimumCount() + 1);
+  }
+
+  /** Returns whether a match that has no term before {@code rank} has all the later ones. */
+  boolean requiresLaterTerms(int rank) {
+    return presentCount - rank == clause.minimumCount();
+  }
+
+  int getTermId(int rank) {
+    return termIds[termIndexes[rank]];
+  }
+
+  int estimateDocumentCount(int rank) {
+    return documentCounts[termIndexes[rank]];
+  }
+
+  float getWeight(int rank) {
+    return clause.getWeight(termIndexes[rank], weights);
+  }
+
+  Bm25 getFunction() {
+    return weights[clause.weightIndexes()[0]].bm25();
+  }
+
+  /**
+   * Returns what every match does with the term of {@code rank}, beside that of {@code leadRank}.
+   */
+  Lead.Relation getRelation(int leadRank, int rank) {
+    int distance =
+        clause.isPhrase()
+            ? clause.positions()[termIndexes[rank]] - clause.positions()[termIndexes[leadRank]]
+            : 0;
+    return switch (distance) {
+      case 1 -> Lead.Relation.FOLLOWS_LEAD;
+      case -1 -> Lead.Relation.PRECEDES_LEAD;
+      default -> Lead.Relation.CONTAINS;
+    };
+  }
+
+  /** See {@link FieldIndex#findLead}. */
+  @Nullable Lead findLead(int rank, LeafContext context) {
+    RareTerm rare = rareTerms[termIndexes[rank]];
+    return rare != null ? rare.createLead() : field.findLead(getTermId(rank), context);
+  }
+
+  /** See {@link FieldIndex#findPrefix}. */
+  SortedPrefix.@Nullable Cursor findPrefix(int rank, ColumnOrder order, LeafContext context) {
+    return getTermId(rank) < 0 ? null : field.findPrefix(getTermId(rank), order, context);
+  }
+
+  /**
+   * Sets {@code scores[i]} to the score of {@code documents[i]}, or to {@link Scorer#NO_MATCH}. A
+   * clause without weights scores 0.
+   */
+  void scoreDocuments(int[] documents, int count, float[] scores, Scratch scratch) {
+    int[] starts = scratch.borrowInts();
+    int[] wordCounts = scratch.borrowInts();
+    int[] matchedCounts = scratch.borrowInts();
+    int[] frequencies = scratch.borrowInts();
+    field.getRows().locateRows(documents, count, starts, wordCounts);
+    Arrays.fill(matchedCounts, 0, count, 0);
+    Arrays.fill(scores, 0, count, 0);
+    // In the order of the clause, since a sum of floats depends on it.
+    for (int term = 0; term < termIds.length; term++) {
+      if (documentCounts[term] > 0) {
+        gatherFrequencies(term, documents, count, starts, wordCounts, frequencies);
+        for (int i = 0; i < count; i++) {
+          matchedCounts[i] += -frequencies[i] >>> 31;
+        }
+        if (clause.isScored() && !clause.isPhrase()) {
+          addScores(term, starts, frequencies, count, scores);
+        }
+      }
+    }
+    if (clause.isPhrase()) {
+      for (int i = 0; i < count; i++) {
+        boolean hasAllTerms = matchedCounts[i] == termIds.length;
+        frequencies[i] = hasAllTerms ? countPhrases(documents[i], starts[i], wordCounts[i]) : 0;
+        matchedCounts[i] = frequencies[i] == 0 ? 0 : termIds.length;
+      }
+      if (clause.isScored()) {
+        addScores(0, starts, frequencies, count, scores);
+      }
+    }
+    for (int i = 0, minimumCount = clause.minimumCount(); i < count; i++) {
+      scores[i] = matchedCounts[i] < minimumCount ? Scorer.NO_MATCH : scores[i];
+    }
+    scratch.release(frequencies);
+    scratch.release(matchedCounts);
+    scratch.release(wordCounts);
+    scratch.release(starts);
+  }
+
+  private boolean tryFindTerms(FieldTerms terms) {
+    for (int term = 0; term < termIds.length; term++) {
+      termIds[term] = field.findTermId(clause.terms()[term]);
+    }
+    for (int term = 0; term < termIds.length; term++) {
+      if (termIds[term] >= 0) {
+        documentCounts[term] = field.estimateDocumentCount(termIds[term]);
+      } else if (termIds[term] == TokenRows.NO_TERM) {
+        RareTerm rare = RareTerm.decodePostings(terms.findPostings(clause.terms()[term]));
+        if (rare == null) {
+          return false;
+        }
+        rareTerms[term] = rare;
+        documentCounts[term] = rare.getDocumentCount();
+      }
+      if (documentCounts[term] > 0) {
+        insertByRarity(term);
+      }
+    }
+    return true;
+  }
+
+  private void insertByRarity(int term) {
+    int rank = presentCount++;
+    for (; rank > 0 && isRarer(term, termIndexes[rank - 1]); rank--) {
+      termIndexes[rank] = termIndexes[rank - 1];
+    }
+    termIndexes[rank] = term;
+  }
+
+  /** Of two terms with equal counts, the one with the higher id lists the other. */
+  private boolean isRarer(int term, int other) {
+    return documentCounts[term] != documentCounts[other]
+        ? documentCounts[term] < documentCounts[other]
+        : Integer.compareUnsigned(termIds[term], termIds[other]) > 0;
+  }
+
+  private void gatherFrequencies(
+      int term, int[] documents, int count, int[] starts, int[] wordCounts, int[] frequencies) {
+    RareTerm rare = rareTerms[term];
+    if (rare != null) {
+      for (int i = 0; i < count; i++) {
+        frequencies[i] = rare.countOccurrences(documents[i]);
+      }
+      return;
+    }
+    TokenRows rows = field.getRows();
+    for (int i = 0, termId = termIds[term]; i < count; i++) {
+      frequencies[i] = rows.countOccurrences(starts[i], wordCounts[i], termId);
+    }
+  }
+
+  private void addScores(int term, int[] starts, int[] frequencies, int count, float[] scores) {
+    TokenRows rows = field.getRows();
+    Bm25 bm25 = getFunction();
+    float weight = clause.getWeight(term, weights);
+    for (int i = 0; i < count; i++) {
+      if (frequencies[i] > 0) {
+        scores[i] +=
+            Bm25.computeScore(
+                weight, bm25.computeSaturation((float) frequencies[i], rows.getNorm(starts[i])));
+      }
+    }
+  }
+
+  /** Counts the occurrences of the rarest term around which the others have their positions. */
+  private int countPhrases(int document, int start, int wordCount) {
+    int lead = termIndexes[0];
+    RareTerm rare = rareTerms[lead];
+    int frequency = 0;
+    if (rare != null) {
+      int first = rare.findFirstOccurrence(document);
+      for (int i = rare.countOccurrences(document) - 1; i >= 0; i--) {
+        frequency += hasPhraseAround(rare.getPosition(first + i), document, start, wordCount);
+      }
+      return frequency;
+    }
+    TokenRows rows = field.getRows();
+    for (int position = 0; position < TokenRows.countPositions(wordCount); position++) {
+      if (rows.getTermId(start, position) == termIds[lead]) {
+        frequency += hasPhraseAround(position, document, start, wordCount);
+      }
+    }
+    return frequency;
+  }
+
+  /** Returns 1 if the phrase occurs with its rarest term at {@code leadPosition}, and else 0. */
+  private int hasPhraseAround(int leadPosition, int document, int start, int wordCount) {
+    int[] positions = clause.positions();
+    for (int rank = 1; rank < presentCount; rank++) {
+      int term = termIndexes[rank];
+      int position = leadPosition + positions[term] - positions[termIndexes[0]];
+      RareTerm rare = rareTerms[term];
+      boolean occurs =
+          position >= 0
+              && (rare != null
+                  ? rare.occursAt(document, position)
+                  : position < TokenRows.countPositions(wordCount)
+                      && field.getRows().getTermId(start, position) == termIds[term]);
+      if (!occurs) {
+        return 0;
+      }
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,341 @@
+package com.kavra.search.engine.search.flat;
+
+import static java.util.Objects.requireNonNull;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.Bm25;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proposes the documents of one {@link Lead} whose terms can add up to a competitive score, among
+ * those that have no rarer term of the clause. A run bounds the length and the frequencies of its
+ * documents, so in each run the threshold becomes a least weight of terms. Not thread-safe.
+ */
+final class ScoreScan {
+  /** Exceeds the rounding error of a score, as a share of the weights of its terms. */
+  private static final float ROUNDING_MARGIN = 1e-5f;
+
+  private static final int OPTIONAL_CHUNK_SIZE = 1 << 13;
+
+  /** The sets of optional terms are summarized as the positions with at least 1 to this many. */
+  private static final int MAX_LEVEL = 3;
+
+  private final LeafClause clause;
+  private final int leadRank;
+  private final Lead lead;
+  private final HitBatch batch;
+  private final Scratch scratch;
+  private final Bm25 bm25;
+  private final float leadWeight;
+  private final float roundingError;
+
+  /** The weight of the terms about which the lead says nothing. */
+  private float unlistedWeight;
+
+  private float requiredWeight;
+  private float listedWeight;
+
+  /** Whether the frequency of a phrase is at most that of a listed term. */
+  private boolean hasListedTerm;
+
+  // The listed terms that a match may lack, from the highest weight.
+  private final int[] optionalIds;
+  private final float[] optionalWeights;
+  private int optionalCount;
+
+  // Null or empty until a run can compete.
+  private @Nullable PositionScan scan;
+  private PositionFilter[] optionalSets = {};
+  private PositionFilter @Nullable [] repeatSets;
+
+  // The bitmaps of the current chunk. levels[n] has the positions with every required term and at
+  // least n optional ones.
+  private long[][] levels = {};
+  private long[][] optionalWords = {};
+  private long[] repeatWords = {};
+  private int chunkSize;
+  private int chunkStart;
+  private int chunkEnd;
+  private boolean hasChunkPositions;
+  private boolean hasChunkRepeats;
+
+  /** The lowest bound with which a document can compete. */
+  private float minScore;
+
+  // A document of the current run scores at most baseScore + weight * factor, where the factor is
+  // repeatFactor if it repeats a listed term.
+  private float baseScore;
+  private float singleFactor;
+  private float repeatFactor;
+
+  private ScoreScan(LeafClause clause, int leadRank, Lead lead, HitBatch batch) {
+    this.clause = clause;
+    this.leadRank = leadRank;
+    this.lead = lead;
+    this.batch = batch;
+    scratch = batch.scratch;
+    bm25 = clause.getFunction();
+    leadWeight = clause.getWeight(leadRank);
+    optionalIds = new int[clause.getPresentCount()];
+    optionalWeights = new float[optionalIds.length];
+    for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
+      addTerm(rank);
+    }
+    roundingError = computeRoundingError(leadWeight + unlistedWeight + listedWeight);
+    updateMinScore();
+  }
+
+  /**
+   * Ranks the matches of {@code clause} whose rarest term has {@code leadRank}. Returns false if
+   * the general executor must rank the leaf.
+   */
+  static boolean tryRankLead(LeafClause clause, int leadRank, HitBatch batch) {
+    float scoreLimit = clause.getWeight(leadRank);
+    for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
+      scoreLimit += clause.clause.isPhrase() ? 0 : clause.getWeight(rank);
+    }
+    if (scoreLimit + computeRoundingError(scoreLimit) < batch.collector.getMinCompetitiveScore()) {
+      return true;
+    }
+    Lead lead = clause.findLead(leadRank, batch.leaf.context);
+    if (lead == null) {
+      return false;
+    }
+    batch.startLead(clause, /* firstSize= */ batch.collector.getLimit() + 12);
+    ScoreScan ranking = new ScoreScan(clause, leadRank, lead, batch);
+    boolean isComplete = ranking.scanRuns();
+    ranking.releaseArrays();
+    return isComplete;
+  }
+
+  private static float computeRoundingError(float totalWeight) {
+    return totalWeight * ROUNDING_MARGIN + Float.MIN_NORMAL;
+  }
+
+  private void addTerm(int rank) {
+    int termId = clause.getTermId(rank);
+    float weight = clause.clause.isPhrase() ? 0 : clause.getWeight(rank);
+    if (!lead.listsTerm(termId)) {
+      unlistedWeight += weight;
+      return;
+    }
+    hasListedTerm = true;
+    listedWeight += weight;
+    if (clause.requiresLaterTerms(leadRank)) {
+      requiredWeight += weight;
+      return;
+    }
+    int index = optionalCount++;
+    for (; index > 0 && optionalWeights[index - 1] < weight; index--) {
+      optionalIds[index] = optionalIds[index - 1];
+      optionalWeights[index] = optionalWeights[index - 1];
+    }
+    optionalIds[index] = termId;
+    optionalWeights[index] = weight;
+  }
+
+  private void updateMinScore() {
+    minScore = batch.collector.getMinCompetitiveScore() - roundingError;
+  }
+
+  private boolean scanRuns() {
+    int[] runs = lead.runs;
+    boolean isFrequencyShared = hasListedTerm && clause.clause.isPhrase();
+    for (int run = 0; run < runs.length; run += 2) {
+      int norm = Lead.getNorm(runs[run]);
+      int otherFrequency = Lead.getOtherFrequency(runs[run]);
+      int leadFrequency = Lead.getLeadFrequency(runs[run]);
+      int frequency = isFrequencyShared ? Math.min(leadFrequency, otherFrequency) : leadFrequency;
+      baseScore = unlistedWeight + leadWeight * computeFactor(frequency, norm);
+      repeatFactor = computeFactor(otherFrequency, norm);
+      if (isRunCompetitive()) {
+        singleFactor = computeFactor(1, norm);
+        PositionScan positions = scan != null ? scan : openSets();
+        if (positions.isEmpty()) {
+          return true;
+        }
+        if (!scanRun(positions, run == 0 ? 0 : runs[run - 1], runs[run + 1])) {
+          return false;
+        }
+      }
+    }
+    return scan == null || batch.flushPositions(scan);
+  }
+
+  private float computeFactor(int frequency, int norm) {
+    return frequency == Lead.UNBOUNDED_FREQUENCY
+        ? 1
+        : Bm25.computeScore(1, bm25.computeSaturation((float) frequency, norm));
+  }
+
+  private boolean isRunCompetitive() {
+    return baseScore + listedWeight * repeatFactor >= minScore;
+  }
+
+  private PositionScan openSets() {
+    PositionScan opened = PositionScan.open(clause, leadRank, lead, scratch);
+    scan = opened;
+    chunkSize = optionalCount > 0 ? OPTIONAL_CHUNK_SIZE : opened.chooseChunkSize();
+    levels = new long[1 + Math.min(optionalCount, MAX_LEVEL)][];
+    for (int level = 0; level < levels.length; level++) {
+      levels[level] = scratch.borrowLongs();
+    }
+    repeatWords = scratch.borrowLongs();
+    optionalSets = new PositionFilter[optionalCount];
+    optionalWords = new long[optionalCount][];
+    for (int i = 0; i < optionalCount; i++) {
+      optionalSets[i] =
+          requireNonNull(lead.openSet(optionalIds[i], Lead.Relation.CONTAINS, scratch));
+      optionalWords[i] = scratch.borrowLongs();
+    }
+    return opened;
+  }
+
+  private void releaseArrays() {
+    if (scan != null) {
+      for (int i = optionalCount - 1; i >= 0; i--) {
+        scratch.release(optionalWords[i]);
+      }
+      scratch.release(repeatWords);
+      for (int level = levels.length - 1; level >= 0; level--) {
+        scratch.release(levels[level]);
+      }
+    }
+  }
+
+  /** Scans the positions from {@code start} to {@code end - 1}. Returns whether to continue. */
+  private boolean scanRun(PositionScan positions, int start, int end) {
+    for (int position = start; position < end && isRunCompetitive(); ) {
+      if (position >= chunkEnd) {
+        loadChunk(positions, position);
+      }
+      int stop = Math.min(end, chunkEnd);
+      position = hasChunkPositions ? selectCandidates(position, stop) : stop;
+      if (batch.isFull()) {
+        if (!batch.flushPositions(positions)) {
+          return false;
+        }
+        updateMinScore();
+      }
+    }
+    return true;
+  }
+
+  private void loadChunk(PositionScan positions, int position) {
+    chunkStart = position & -Long.SIZE;
+    chunkEnd = Math.min(lead.size, (position & -chunkSize) + chunkSize);
+    hasChunkRepeats = false;
+    hasChunkPositions = positions.loadChunk(chunkStart, chunkEnd, levels[0], scratch);
+    int wordCount = DocumentSet.countWords(chunkEnd - chunkStart);
+    for (int level = 1; level < levels.length && hasChunkPositions; level++) {
+      Arrays.fill(levels[level], 0, wordCount, 0);
+    }
+    for (int term = 0; term < optionalCount && hasChunkPositions; term++) {
+      long[] words = optionalWords[term];
+      optionalSets[term].fillWords(chunkStart, chunkEnd, words);
+      for (int level = Math.min(term + 1, levels.length - 1); level > 0; level--) {
+        long[] higher = levels[level];
+        long[] lower = levels[level - 1];
+        for (int i = 0; i < wordCount; i++) {
+          higher[i] |= lower[i] & words[i];
+        }
+      }
+    }
+  }
+
+  /** Sets {@link #repeatWords} to at least the positions that repeat a listed term. */
+  private void loadRepeats() {
+    hasChunkRepeats = true;
+    PositionFilter[] sets = repeatSets != null ? repeatSets : openRepeatSets();
+    int wordCount = DocumentSet.countWords(chunkEnd - chunkStart);
+    Arrays.fill(repeatWords, 0, wordCount, sets.length == 0 ? -1L : 0);
+    long[] words = scratch.borrowLongs();
+    for (PositionFilter set : sets) {
+      set.fillWords(chunkStart, chunkEnd, words);
+      for (int i = 0; i < wordCount; i++) {
+        repeatWords[i] |= words[i];
+      }
+    }
+    scratch.release(words);
+  }
+
+  /** Returns the repeats of every listed term, or no set if the lead lacks one. */
+  private PositionFilter[] openRepeatSets() {
+    List<PositionFilter> sets = new ArrayList<>();
+    for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
+      if (lead.listsTerm(clause.getTermId(rank))) {
+        PositionFilter set = lead.openSet(clause.getTermId(rank), Lead.Relation.REPEATS, scratch);
+        if (set == null) {
+          sets.clear();
+          break;
+        }
+        sets.add(set);
+      }
+    }
+    repeatSets = sets.toArray(new PositionFilter[0]);
+    return repeatSets;
+  }
+
+  /**
+   * Adds the candidates from {@code start} to {@code end - 1}, which lie in one run and one chunk,
+   * until the batch is full. Returns the first position that it has not examined.
+   */
+  private int selectCandidates(int start, int end) {
+    int level = 0;
+    for (float weight = requiredWeight;
+        level + 1 < levels.length && baseScore + weight * repeatFactor < minScore; ) {
+      weight += optionalWeights[level++];
+    }
+    boolean hasRepeats = repeatFactor > singleFactor && listedWeight > 0;
+    if (hasRepeats && !hasChunkRepeats) {
+      loadRepeats();
+    }
+    long[] words = levels[level];
+    boolean needsRepeat = hasRepeats && baseScore + listedWeight * singleFactor < minScore;
+    long[] requiredWords = needsRepeat ? repeatWords : words;
+    int firstWord = (start - chunkStart) >>> 6;
+    int lastWord = (end - 1 - chunkStart) >>> 6;
+    for (int word = firstWord; word <= lastWord; word++) {
+      long bits = words[word] & requiredWords[word];
+      if (bits != 0) {
+        bits &= (word == firstWord ? -1L << start : -1L) & (word == lastWord ? -1L >>> -end : -1L);
+        int firstPosition = chunkStart + word * Long.SIZE;
+        if (optionalCount == 0) {
+          batch.addPositions(firstPosition, bits);
+        } else {
+          addCompetitive(word, bits, hasRepeats ? repeatWords[word] : 0);
+        }
+        if (batch.isFull()) {
+          return Math.min(end, firstPosition + Long.SIZE);
+        }
+      }
+    }
+    return end;
+  }
+
+  /** Adds those of {@code bits} of a chunk's {@code word} whose optional terms weigh enough. */
+  private void addCompetitive(int word, long bits, long repeatBits) {
+    float slack = baseScore + listedWeight * repeatFactor - minScore;
+    long candidates = bits;
+    for (int term = 0;
+        term < optionalCount && optionalWeights[term] * repeatFactor > slack;
+        term++) {
+      candidates &= optionalWords[term][word];
+    }
+    for (; candidates != 0; candidates &= candidates - 1) {
+      int bit = Long.numberOfTrailingZeros(candidates);
+      float weight = requiredWeight;
+      for (int term = 0; term < optionalCount; term++) {
+        weight += optionalWeights[term] * (float) ((int) (optionalWords[term][word] >>> bit) & 1);
+      }
+      float factor = (repeatBits >>> bit & 1) == 0 ? singleFactor : repeatFactor;
+      if (baseScore + weight * factor >= minScore) {
+        batch.addPosition(chunkStart + word * Long.SIZE + bit);
+      }
+    }
+  }
+}

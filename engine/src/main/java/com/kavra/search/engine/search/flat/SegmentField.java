@@ -1,0 +1,198 @@
+package com.kavra.search.engine.search.flat;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.column.UpdateLog;
+import com.kavra.search.engine.forward.TokenRowWriter;
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.leaf.ByteStringTable;
+import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.engine.search.rank.ColumnOrder;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The forward index of one text field of a segment, with the {@link Lead}s and sorted prefixes that
+ * searches have asked for. Its terms are numbered from the most frequent. Thread-safe.
+ *
+ * <p>Leads and prefixes are kept until the segment goes. Once they have used their share of the
+ * cache, a search that lacks one pays for a small one each time, and leaves a large one to the
+ * general executor.
+ */
+final class SegmentField implements FieldIndex, LeafValue {
+  /** Building a larger lead on the heap would delay its search by over 5 ms. */
+  private static final int MAX_HEAP_LEAD_SIZE = 1 << 16;
+
+  /** A lead up to this size costs less to list than the general executor takes to plan. */
+  private static final int MAX_UNCACHED_LEAD_SIZE = 1024;
+
+  private static final long GROWTH_BYTES_PER_DOCUMENT = 16;
+  private static final long BASE_GROWTH_BYTES = 64 << 20;
+  private static final long MIN_CHARGE_BYTES = 64 << 10;
+
+  private final FieldKey key;
+  private final StoredField stored;
+  private final TermTable terms;
+  private final TokenRows rows;
+  private final @Nullable FieldCooccurrences cooccurrences;
+  private final long baseBytes;
+  private final AtomicReferenceArray<@Nullable Lead> leads;
+  private final Map<OrderKey, PrefixTable> prefixTables = new ConcurrentHashMap<>();
+
+  /** The heap of the leads and prefixes. */
+  @GuardedBy("this")
+  private long usedBytes;
+
+  /** At least {@link #usedBytes}. It grows in steps, since each replaces the cache's entry. */
+  private volatile long chargedBytes;
+
+  private record OrderKey(String column, boolean isDescending) {}
+
+  /**
+   * The terms that have an id.
+   *
+   * @param numbers by id, the number in the field's co-occurrence indexes
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record TermTable(ByteStringTable ids, int[] documentCounts, int[] numbers) {}
+
+  SegmentField(
+      FieldKey key,
+      StoredField stored,
+      TermTable terms,
+      TokenRowWriter rows,
+      @Nullable FieldCooccurrences cooccurrences) {
+    this.key = key;
+    this.stored = stored;
+    this.terms = terms;
+    this.rows = rows.openRows();
+    this.cooccurrences = cooccurrences;
+    this.leads = new AtomicReferenceArray<>(terms.documentCounts.length);
+    this.baseBytes =
+        rows.getMemoryBytes() + terms.ids.getMemoryBytes() + 3L * Integer.BYTES * leads.length();
+  }
+
+  @Override
+  public long getMemoryBytes() {
+    return baseBytes + chargedBytes;
+  }
+
+  @Override
+  public TokenRows getRows() {
+    return rows;
+  }
+
+  @Override
+  public int findTermId(BytesRef term) {
+    int termId = terms.ids.find(term.bytes, term.offset, term.length);
+    if (termId != ByteStringTable.NOT_FOUND) {
+      return termId;
+    }
+    return leads.length() == stored.getTermCount() ? ABSENT : TokenRows.NO_TERM;
+  }
+
+  @Override
+  public int estimateDocumentCount(int termId) {
+    return terms.documentCounts[termId];
+  }
+
+  @Override
+  public @Nullable Lead findLead(int termId, LeafContext context) {
+    Lead lead = leads.getAcquire(termId);
+    return lead != null ? lead : createLead(termId, context);
+  }
+
+  @Override
+  public SortedPrefix.@Nullable Cursor findPrefix(
+      int termId, ColumnOrder order, LeafContext context) {
+    UpdateLog log = order.column().findUpdateLog(stored.getMaxDocument());
+    if (log == null) {
+      return null;
+    }
+    OrderKey orderKey = new OrderKey(order.sort().getFieldName(), order.sort().isDescending());
+    PrefixTable table = prefixTables.get(orderKey);
+    if (table == null || !table.isOf(log)) {
+      if (!tryReserve(PrefixTable.estimateEmptyBytes(leads.length()), context)) {
+        return null;
+      }
+      table = new PrefixTable(this, log, orderKey.isDescending);
+      PrefixTable replaced = prefixTables.put(orderKey, table);
+      if (replaced != null) {
+        releaseBytes(replaced.getMemoryBytes());
+      }
+    }
+    return table.findPrefix(termId, order.column(), context);
+  }
+
+  int getTermCount() {
+    return leads.length();
+  }
+
+  DocumentSet openDocuments(int termId) {
+    return stored.findPostings(terms.ids.get(termId, new BytesRef())).getDocuments();
+  }
+
+  /** Charges the cache for {@code byteCount} more, and returns false if there is no room. */
+  boolean tryReserve(long byteCount, LeafContext context) {
+    synchronized (this) {
+      long requiredBytes = usedBytes + byteCount;
+      if (requiredBytes <= chargedBytes) {
+        usedBytes = requiredBytes;
+        return true;
+      }
+      long newChargedBytes = requiredBytes + Math.max(MIN_CHARGE_BYTES, requiredBytes / 8);
+      if (requiredBytes > BASE_GROWTH_BYTES + GROWTH_BYTES_PER_DOCUMENT * stored.getMaxDocument()
+          || !context.hasRoomForBuiltValue(key, newChargedBytes - chargedBytes)) {
+        return false;
+      }
+      usedBytes = requiredBytes;
+      chargedBytes = newChargedBytes;
+    }
+    context.putBuiltValue(key, this);
+    return true;
+  }
+
+  synchronized void releaseBytes(long byteCount) {
+    usedBytes -= byteCount;
+  }
+
+  private @Nullable Lead createLead(int termId, LeafContext context) {
+    int number = terms.numbers[termId];
+    CooccurrenceIndex index = cooccurrences == null ? null : cooccurrences.findIndex(number);
+    if (index != null) {
+      StoredLead lead = new StoredLead(index, number, terms.numbers);
+      return tryReserve(lead.getMemoryBytes(), context) ? keepLead(termId, lead) : lead;
+    }
+    int size = terms.documentCounts[termId];
+    long byteCount = HeapLead.estimateMemoryBytes(size);
+    if (size <= MAX_HEAP_LEAD_SIZE && tryReserve(byteCount, context)) {
+      try {
+        return keepLead(termId, HeapLeadBuilder.buildLead(termId, openDocuments(termId), rows));
+      } catch (RuntimeException | OutOfMemoryError e) {
+        releaseBytes(byteCount);
+        throw e;
+      }
+    }
+    if (size > MAX_UNCACHED_LEAD_SIZE) {
+      return null;
+    }
+    int[] documents = new int[size];
+    openDocuments(termId).copyMembers(0, documents, 0, size);
+    return HeapLead.createUnindexed(documents, size);
+  }
+
+  private Lead keepLead(int termId, Lead lead) {
+    if (!leads.compareAndSet(termId, null, lead)) {
+      releaseBytes(lead.getMemoryBytes());
+    }
+    return lead;
+  }
+}

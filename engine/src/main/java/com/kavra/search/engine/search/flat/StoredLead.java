@@ -1,0 +1,88 @@
+package com.kavra.search.engine.search.flat;
+
+import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
+import com.kavra.search.engine.postings.cooccurrence.PositionSet;
+import com.kavra.search.engine.postings.cooccurrence.ScoreClass;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import org.jspecify.annotations.Nullable;
+
+/** A lead that is read from a segment's co-occurrence file. */
+final class StoredLead extends Lead {
+  private static final int OVERHEAD_BYTES = 160;
+  private static final float GAP_NANOS = 2.5f;
+  private static final float WORD_NANOS = 3;
+
+  private final CooccurrenceIndex index;
+  private final int number;
+
+  /** The number in the file of each term id. */
+  private final int[] termNumbers;
+
+  private record StoredFilter(PositionSet set, int leadSize) implements PositionFilter {
+    @Override
+    public int getSize() {
+      return set.getSize();
+    }
+
+    @Override
+    public float estimateReadNanos() {
+      return set.getSize() > leadSize / 8
+          ? WORD_NANOS * (float) DocumentSet.countWords(leadSize)
+          : GAP_NANOS * (float) set.getSize();
+    }
+
+    @Override
+    public void fillWords(int start, int end, long[] words) {
+      set.fillWords(start, end, words);
+    }
+  }
+
+  StoredLead(CooccurrenceIndex index, int number, int[] termNumbers) {
+    super(index.getSize(), convertRuns(index.readRuns()));
+    this.index = index;
+    this.number = number;
+    this.termNumbers = termNumbers;
+  }
+
+  @Override
+  boolean listsTerm(int termId) {
+    return termId >= 0 && termNumbers[termId] < number;
+  }
+
+  @Override
+  @Nullable PositionFilter openSet(int termId, Relation relation, Scratch scratch) {
+    return relation == Relation.CONTAINS
+        ? new StoredFilter(index.openPositions(new int[] {termNumbers[termId]}, scratch)[0], size)
+        : null;
+  }
+
+  @Override
+  boolean hasExactSets() {
+    return true;
+  }
+
+  @Override
+  void convertToDocuments(int[] positions, int count, Scratch scratch) {
+    index.getDocuments().gather(positions, count, positions, scratch);
+  }
+
+  @Override
+  long getMemoryBytes() {
+    return OVERHEAD_BYTES + (long) runs.length * Integer.BYTES;
+  }
+
+  private static int[] convertRuns(CooccurrenceIndex.Runs stored) {
+    int[] runs = new int[2 * stored.scoreClasses().length];
+    for (int run = 0; run < stored.scoreClasses().length; run++) {
+      int scoreClass = stored.scoreClasses()[run];
+      runs[2 * run] =
+          packClass(
+              (int) ScoreClass.getMaxLeadFrequency(scoreClass),
+              (int) ScoreClass.getMaxOtherFrequency(scoreClass),
+              ScoreClass.getMinNorm(scoreClass));
+      runs[2 * run + 1] = stored.starts()[run + 1];
+    }
+    return runs;
+  }
+}
