@@ -69,6 +69,7 @@ class ClusteredSearchTest {
               .formatted(formatWords(listing.title), formatWords(listing.body), listing.price);
     }
     fixture = new SearchFixture(directory, PROPERTIES, "{}");
+    fixture.useGeneralExecutor();
     fixture.addDocuments(sources);
     fixture.finishLoad();
     EngineSnapshot snapshot = fixture.createSnapshot();

@@ -102,6 +102,7 @@ class CooccurrenceSearchTest {
     plain = new SearchFixture(directory.resolve("plain"), "{}", "{}");
     for (SearchFixture fixture : List.of(indexed, plain)) {
       fixture.setSchema(PROPERTIES, SETTINGS.formatted(1.2, 0.75));
+      fixture.useGeneralExecutor();
       fixture.addDocuments(sources);
       fixture.finishLoad();
       fixture.restartEngine();

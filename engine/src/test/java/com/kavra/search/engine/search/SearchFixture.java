@@ -36,7 +36,7 @@ final class SearchFixture implements AutoCloseable {
   private final EngineHarness harness;
   private IndexSchema schema;
   private final SearchCache cache = new SearchCache(1 << 26);
-  private final SnapshotSearcher searcher = new LeafSearcher(cache);
+  private SnapshotSearcher searcher = new LeafSearcher(cache);
   private int documentCount;
   private boolean hasPendingSchema;
 
@@ -106,6 +106,11 @@ final class SearchFixture implements AutoCloseable {
 
   IndexSchema getSchema() {
     return schema;
+  }
+
+  /** Runs later searches without the flat executor, for a test of the general one. */
+  void useGeneralExecutor() {
+    searcher = LeafSearcher.createGeneral(cache);
   }
 
   SearchCache getCache() {

@@ -64,6 +64,7 @@ class SearchPropertyTest {
   private RandomDocuments generator;
   private SearchCache cache;
   private LeafSearcher searcher;
+  private LeafSearcher generalSearcher;
 
   @ParameterizedTest
   @CsvSource({"1, 40, 5", "2, 200, 16", "3, 200, 100", "4, 1500, 200"})
@@ -102,6 +103,7 @@ class SearchPropertyTest {
     generator = new RandomDocuments(random);
     cache = new SearchCache(List.of(1L << 28, 1L << 28, 1L << 19, 0L).get((int) (seed % 4)));
     searcher = new LeafSearcher(cache);
+    generalSearcher = LeafSearcher.createGeneral(cache);
     RandomRequests requests = new RandomRequests(random, idCount);
     EngineSettings settings =
         new EngineSettings(
@@ -229,6 +231,13 @@ class SearchPropertyTest {
               TermsSelection.selectAll(bucketLimit));
       scopes.add(scope);
       QueryResult result = runTask(searcher.startSearch(search, statistics, snapshot, scope));
+      if (search.getFlatQuery() != null) {
+        QueryResult general =
+            generalSearcher.startSearch(search, statistics, snapshot, scope).runToCompletion();
+        assertThat(general.hits()).isEqualTo(result.hits());
+        assertThat(new ResultMerger(request).getTotalHits(general))
+            .isEqualTo(new ResultMerger(request).getTotalHits(result));
+      }
       checkReducedScope(search, statistics, snapshot, scope, result);
       results.add(QueryResult.CODEC.decode(QueryResult.CODEC.encode(result)));
     }
