@@ -1,6 +1,7 @@
 package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.TermIds;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.forward.TokenRowWriter;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.leaf.ByteStringTable;
@@ -51,6 +52,7 @@ public final class BufferField implements FieldLengths {
   /** Null unless this is a short text field that many documents have, with one term a position. */
   private volatile @Nullable TokenRowWriter rows;
 
+  private volatile long[] signatures = {};
   private int rowCount;
 
   BufferField(boolean hasPositions, int maxTailTokenCount, int expectedTermCount, SlicePool pool) {
@@ -95,20 +97,31 @@ public final class BufferField implements FieldLengths {
     return lists.getEntryCount(termId);
   }
 
-  /** Returns the distinct documents below {@code documentCount} that have a term, ascending. */
-  public IntsRef listDocuments(int termId, int documentCount) {
+  /**
+   * Returns the document of each occurrence of a term in the first {@code documentCount} documents,
+   * ascending.
+   */
+  public IntsRef listOccurrenceDocuments(int termId, int documentCount) {
     IntsRefBuilder entries = new IntsRefBuilder();
     readOccurrences(termId, new PostingsLists.Cursor(), documentCount, entries);
     int[] values = entries.ints();
     int count = 0;
-    for (int i = 0, previous = -1; i < entries.length(); i++) {
-      int document = Occurrences.getDocument(values[i]);
-      values[count] = document;
-      count += document > previous ? 1 : 0;
-      previous = Math.max(previous, document);
+    for (int i = 0; i < entries.length(); i++) {
+      // An escaped position reads as a negative document.
+      values[count] = Occurrences.getDocument(values[i]);
+      count += ~values[count] >>> 31;
     }
     entries.setLength(count);
     return entries.get();
+  }
+
+  /**
+   * Returns, for each document that has a row, a Bloom filter of the terms with an id in the rows
+   * that it {@linkplain TermRelation#CONTAINS contains} and {@linkplain TermRelation#REPEATS
+   * repeats}.
+   */
+  public long[] getSignatures() {
+    return signatures;
   }
 
   /**
@@ -208,6 +221,7 @@ public final class BufferField implements FieldLengths {
         + lists.getMemoryBytes()
         + tail.getMemoryBytes()
         + keywordIds.getMemoryBytes()
+        + (long) signatures.length * Long.BYTES
         + (rowWriter == null ? 0 : rowWriter.getMemoryBytes())
         + (long) lengths.length * Character.BYTES;
   }
@@ -279,16 +293,24 @@ public final class BufferField implements FieldLengths {
     boolean isSparse = document > MAX_DOCUMENTS_PER_ROW * (++rowCount + SPARE_ROW_COUNT);
     if (writer != null && (isSparse || !writer.tryAppendRow(document, positionCount, length))) {
       rows = null;
+    } else if (writer != null && document >= signatures.length) {
+      signatures = Arrays.copyOf(signatures, Math.max(document + 1, 2 * signatures.length));
     }
   }
 
   private void setRowTerm(int document, int position, int termId) {
     TokenRowWriter writer = rows;
-    if (writer != null
-        && termId < TokenRows.MAX_TERM_COUNT
-        && !writer.trySetTerm(document, position, termId)) {
-      rows = null;
+    if (writer == null || termId >= TokenRows.MAX_TERM_COUNT) {
+      return;
     }
+    if (!writer.trySetTerm(document, position, termId)) {
+      rows = null;
+      return;
+    }
+    long[] current = signatures;
+    long bits = TermRelation.CONTAINS.computeSignature(termId);
+    current[document] |=
+        (current[document] & bits) == bits ? TermRelation.REPEATS.computeSignature(termId) : bits;
   }
 
   private void setLength(int document, int length) {

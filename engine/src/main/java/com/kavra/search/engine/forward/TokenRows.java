@@ -79,22 +79,26 @@ public final class TokenRows {
     return ((int) (word >>> (lane * LANE_BITS)) & LANE_MASK) - 1;
   }
 
-  /** Returns the frequency of {@code termId} in a row. */
-  public int countOccurrences(int start, int wordCount, int termId) {
-    long[] page = pages[start >>> PAGE_SHIFT];
-    int offset = start & OFFSET_MASK;
+  /** Sets {@code frequencies[i]} to the frequency of {@code termId} in row i of a batch. */
+  public void gatherFrequencies(
+      int termId, int[] starts, int[] wordCounts, int count, int[] frequencies) {
     long pattern = (termId + 1) * LOW_BIT_OF_EACH_LANE;
-    // Masks in place of a loop whose length could not be predicted.
-    long matches =
-        (flagEqualLanes(page[offset] & ~(long) LANE_MASK, pattern) & (-wordCount >> 31))
-            | (flagEqualLanes(page[offset + 1], pattern) >>> 1 & (1 - wordCount) >> 31)
-            | (flagEqualLanes(page[offset + 2], pattern) >>> 2 & (2 - wordCount) >> 31)
-            | (flagEqualLanes(page[offset + 3], pattern) >>> 3 & (3 - wordCount) >> 31);
-    int frequency = Long.bitCount(matches);
-    for (int i = UNROLLED_WORD_COUNT; i < wordCount; i++) {
-      frequency += Long.bitCount(flagEqualLanes(page[offset + i], pattern));
+    for (int i = 0; i < count; i++) {
+      long[] page = pages[starts[i] >>> PAGE_SHIFT];
+      int offset = starts[i] & OFFSET_MASK;
+      int wordCount = wordCounts[i];
+      // Masks in place of a loop whose length could not be predicted.
+      long matches =
+          (flagEqualLanes(page[offset] & ~(long) LANE_MASK, pattern) & (-wordCount >> 31))
+              | (flagEqualLanes(page[offset + 1], pattern) >>> 1 & (1 - wordCount) >> 31)
+              | (flagEqualLanes(page[offset + 2], pattern) >>> 2 & (2 - wordCount) >> 31)
+              | (flagEqualLanes(page[offset + 3], pattern) >>> 3 & (3 - wordCount) >> 31);
+      int frequency = Long.bitCount(matches);
+      for (int word = UNROLLED_WORD_COUNT; word < wordCount; word++) {
+        frequency += Long.bitCount(flagEqualLanes(page[offset + word], pattern));
+      }
+      frequencies[i] = frequency;
     }
-    return frequency;
   }
 
   /** Returns the highest bit of each lane in which {@code word} equals {@code pattern}. */

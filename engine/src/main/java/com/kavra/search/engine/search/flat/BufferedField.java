@@ -45,17 +45,19 @@ record BufferedField(BufferField field, TokenRows rows, int documentCount) imple
   }
 
   @Override
-  public @Nullable Lead findLead(int termId, LeafContext context) {
+  public @Nullable Lead findLead(LeafClause clause, int rank, float minScore, LeafContext context) {
+    int termId = clause.getTermId(rank);
     if (field.estimateOccurrenceCount(termId) > MAX_OCCURRENCE_COUNT) {
       return null;
     }
-    IntsRef documents = field.listDocuments(termId, documentCount);
-    return HeapLead.createUnindexed(documents.ints, documents.length);
+    IntsRef occurrences = field.listOccurrenceDocuments(termId, documentCount);
+    int count = new SignatureScan(field, clause, rank).retainCandidates(occurrences, minScore);
+    return HeapLead.createUnindexed(occurrences.ints, count);
   }
 
   @Override
   public SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, ColumnOrder order, LeafContext context) {
+      int termId, ColumnOrder order, int listCount, LeafContext context) {
     return null;
   }
 }

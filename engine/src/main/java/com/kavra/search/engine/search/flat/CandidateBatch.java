@@ -14,6 +14,9 @@ abstract sealed class CandidateBatch permits HitBatch, CountBatch {
   /** Leaves room for the 64 positions of a word. */
   static final int MAX_SIZE = Scratch.BATCH_SIZE / 2;
 
+  /** In a mask of conditions, the bit of the clause. Bit i is that of the query's filter i. */
+  static final int CLAUSE_CONDITION = Integer.MIN_VALUE;
+
   final FlatLeaf leaf;
   final Scratch scratch;
 
@@ -66,25 +69,49 @@ abstract sealed class CandidateBatch permits HitBatch, CountBatch {
     if (count > 0) {
       scan.lead.convertToDocuments(documents, count, scratch);
     }
-    return flushDocuments(scan.isExact());
+    return flushDocuments(scan.getProvenConditions());
   }
 
   /**
    * Evaluates the candidates, which are documents. Returns whether to continue.
    *
-   * @param matchesClause whether all are known to match {@link #clause}
+   * @param provenConditions those that all are known to satisfy
    */
-  final boolean flushDocuments(boolean matchesClause) {
+  final boolean flushDocuments(int provenConditions) {
     if (count == 0) {
       return true;
     }
     CurrentTask.pollPreemption();
     remainingCount -= count;
-    boolean continues = evaluateDocuments(requireNonNull(clause), matchesClause);
+    boolean continues = evaluateDocuments(requireNonNull(clause), provenConditions);
     count = 0;
     return continues && remainingCount >= 0;
   }
 
+  /** Keeps the visible documents that match {@code source} and pass every filter. */
+  final void retainHits(LeafClause source, int provenConditions) {
+    count = leaf.retainByKeywords(documents, count, provenConditions, scratch);
+    if ((provenConditions & CLAUSE_CONDITION) == 0 && count > 0) {
+      float[] scores = scratch.borrowFloats();
+      source.scoreDocuments(documents, count, scores, scratch);
+      retainScores(scores, /* minScore= */ 0);
+      scratch.release(scores);
+    }
+    count = leaf.retainByOtherFilters(documents, count, scratch);
+  }
+
+  /** Keeps the documents, and their parallel {@code scores}, that reach {@code minScore}. */
+  final void retainScores(float[] scores, float minScore) {
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      float score = scores[i];
+      documents[keptCount] = documents[i];
+      scores[keptCount] = score;
+      keptCount += score >= minScore ? 1 : 0;
+    }
+    count = keptCount;
+  }
+
   /** Evaluates the first {@link #count} of {@link #documents}, and returns whether to continue. */
-  abstract boolean evaluateDocuments(LeafClause source, boolean matchesClause);
+  abstract boolean evaluateDocuments(LeafClause source, int provenConditions);
 }

@@ -36,9 +36,9 @@ final class ColumnScan {
     int size = clause.estimateDocumentCount(leadRank);
     Lead lead = null;
     PositionScan scan = null;
-    if (clause.clause.minimumCount() > 1) {
-      lead = clause.findLead(leadRank, context);
-      scan = lead == null ? null : PositionScan.open(clause, leadRank, lead, batch.scratch);
+    if (clause.clause.minimumCount() > 1 || !batch.leaf.query.keywords.isEmpty()) {
+      lead = clause.findLead(leadRank, /* minScore= */ 0, context);
+      scan = lead == null ? null : PositionScan.open(clause, leadRank, lead, batch);
       if (scan != null && scan.isEmpty()) {
         return true;
       }
@@ -57,14 +57,14 @@ final class ColumnScan {
       return false;
     }
     if (scan == null) {
-      lead = clause.findLead(leadRank, context);
+      lead = clause.findLead(leadRank, /* minScore= */ 0, context);
       if (lead == null) {
         return false;
       }
-      scan = PositionScan.open(clause, leadRank, lead, batch.scratch);
+      scan = PositionScan.open(clause, leadRank, lead, batch);
     }
     batch.startLead(clause, FIRST_LIST_SIZE);
-    return scan.listPositions(batch, batch.scratch);
+    return scan.listPositions(batch);
   }
 
   /**
@@ -85,7 +85,7 @@ final class ColumnScan {
     SortedPrefix.Cursor cursor =
         expectedCount > listCount && !hasThreshold
             ? null
-            : clause.findPrefix(leadRank, order, batch.leaf.context);
+            : clause.findPrefix(leadRank, order, (int) listCount, batch.leaf.context);
     if (cursor == null) {
       return false;
     }
@@ -98,7 +98,9 @@ final class ColumnScan {
     }
     batch.startLead(clause, (int) Math.max(1, walkCount));
     IntArrayList bucket = new IntArrayList(/* capacity= */ 32);
-    boolean matchesClause = clause.clause.minimumCount() == 1;
+    int conditions =
+        HitBatch.KEY_CONDITION
+            | (clause.clause.minimumCount() == 1 ? CandidateBatch.CLAUSE_CONDITION : 0);
     int walkedCount = 0;
     while (cursor.hasMore() && cursor.getNextKey() <= order.getLastKey(collector)) {
       bucket.clear();
@@ -106,16 +108,16 @@ final class ColumnScan {
       walkedCount += bucket.size();
       for (int i = 0; i < bucket.size(); i++) {
         batch.addPosition(bucket.getInt(i));
-        if (batch.count == CandidateBatch.MAX_SIZE && !batch.flushDocuments(matchesClause)) {
+        if (batch.count == CandidateBatch.MAX_SIZE && !batch.flushDocuments(conditions)) {
           return false;
         }
       }
       if (batch.isFull()
-          && (!batch.flushDocuments(matchesClause) || (float) walkedCount > listCount)) {
+          && (!batch.flushDocuments(conditions) || (float) walkedCount > listCount)) {
         return false;
       }
     }
-    return batch.flushDocuments(matchesClause)
+    return batch.flushDocuments(conditions)
         && cursor.getNextKey() > order.getLastKey(collector)
         && !order.canMissingValueCompete(collector);
   }

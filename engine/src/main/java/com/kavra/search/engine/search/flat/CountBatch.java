@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.search.score.Scorer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import org.jspecify.annotations.Nullable;
@@ -54,19 +53,8 @@ final class CountBatch extends CandidateBatch {
   }
 
   @Override
-  boolean evaluateDocuments(LeafClause source, boolean matchesClause) {
-    if (!matchesClause) {
-      float[] scores = scratch.borrowFloats();
-      source.scoreDocuments(documents, count, scores, scratch);
-      int keptCount = 0;
-      for (int i = 0; i < count; i++) {
-        documents[keptCount] = documents[i];
-        keptCount += scores[i] == Scorer.NO_MATCH ? 0 : 1;
-      }
-      count = keptCount;
-      scratch.release(scores);
-    }
-    count = leaf.retainFiltered(documents, count, scratch);
+  boolean evaluateDocuments(LeafClause source, int provenConditions) {
+    retainHits(source, provenConditions);
     if (countedHits != null) {
       for (int i = 0; i < count; i++) {
         countedHits.add(documents[i]);

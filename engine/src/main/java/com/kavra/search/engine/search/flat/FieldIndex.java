@@ -23,9 +23,18 @@ sealed interface FieldIndex permits SegmentField, BufferedField {
   /** Returns about the number of documents that have a term, and at least 1. */
   int estimateDocumentCount(int termId);
 
-  /** Returns the documents of a term, or null if they are too many to list without an index. */
-  @Nullable Lead findLead(int termId, LeafContext context);
+  /**
+   * Returns the documents of the term with {@code rank} in {@code clause}, which has an id, or null
+   * if they are too many to list without an index. It may leave out those that cannot match, or
+   * cannot score {@code minScore}, without a term of a lower rank.
+   */
+  @Nullable Lead findLead(LeafClause clause, int rank, float minScore, LeafContext context);
 
-  /** Returns a term's first documents in {@code order}, if they are indexed for the snapshot. */
-  SortedPrefix.@Nullable Cursor findPrefix(int termId, ColumnOrder order, LeafContext context);
+  /**
+   * Returns a term's first documents in {@code order}, if they are indexed for the snapshot.
+   *
+   * @param listCount the documents that the search must evaluate without them
+   */
+  SortedPrefix.@Nullable Cursor findPrefix(
+      int termId, ColumnOrder order, int listCount, LeafContext context);
 }

@@ -35,8 +35,13 @@ public final class FlatLeaf {
   /** The general executor counts more matches faster, a word at a time. */
   private static final int MAX_COUNTED_CANDIDATES = 4096;
 
+  /** So many probes of a keyword cost as much as the general executor's planning. */
+  private static final int MAX_PROBED_COUNT = 2048;
+
+  private static final int MAX_PROBES_PER_KEYWORD_DOCUMENT = 3;
+
   final LeafContext context;
-  private final FlatQuery query;
+  final FlatQuery query;
   private final TermWeight[] weights;
   private final Binder binder;
 
@@ -76,8 +81,7 @@ public final class FlatLeaf {
     DistinctCollector distinct = new DistinctCollector(collector);
     int maxCandidateCount =
         MAX_RANKED_CANDIDATES + MAX_RANKED_CANDIDATES_PER_HIT * collector.getLimit();
-    HitBatch batch =
-        new HitBatch(this, distinct, query.sortColumn == null, maxCandidateCount, scratch);
+    HitBatch batch = new HitBatch(this, distinct, maxCandidateCount, scratch);
     boolean isComplete = true;
     for (int index = 0; index < clauses.length && isComplete; index++) {
       isComplete =
@@ -112,26 +116,46 @@ public final class FlatLeaf {
     return true;
   }
 
-  /** Moves the visible documents that pass every filter to the start, and returns their number. */
-  int retainFiltered(int[] documents, int count, Scratch scratch) {
+  /**
+   * Moves the documents that have every keyword to the start, and returns their number.
+   *
+   * @param provenConditions a bit for each keyword that all documents are known to have
+   */
+  int retainByKeywords(int[] documents, int count, int provenConditions, Scratch scratch) {
     int keptCount = count;
-    for (int index = 0; index < filters.length && keptCount > 0; index++) {
+    for (int index = 0; index < query.keywords.size() && keptCount > 0; index++) {
+      if ((provenConditions >>> index & 1) == 0) {
+        keptCount = getFilter(index).retain(documents, keptCount, scratch);
+      }
+    }
+    return keptCount;
+  }
+
+  /** Like {@link #retainByKeywords}, for the other filters and the visible documents. */
+  int retainByOtherFilters(int[] documents, int count, Scratch scratch) {
+    int keptCount = count;
+    for (int index = query.keywords.size(); index < filters.length && keptCount > 0; index++) {
       keptCount = getFilter(index).retain(documents, keptCount, scratch);
     }
     return keptCount;
   }
 
-  /** Like {@link #retainFiltered}, for distinct documents with parallel {@code scores}. */
-  int retainFiltered(int[] documents, int count, float[] scores, Scratch scratch) {
-    int[] candidates = scratch.borrowInts();
-    System.arraycopy(documents, 0, candidates, 0, count);
-    int keptCount = retainFiltered(documents, count, scratch);
-    for (int i = 0, keptIndex = 0; keptIndex < keptCount; i++) {
-      scores[keptIndex] = scores[i];
-      keptIndex += candidates[i] == documents[keptIndex] ? 1 : 0;
+  /**
+   * Returns whether a keyword for which {@code scan} has no set is so much rarer than its positions
+   * that the general executor, which leads with the keyword, is faster.
+   */
+  boolean hasRarerKeyword(PositionScan scan) {
+    float positionCount = query.keywords.isEmpty() ? 0 : scan.estimateCount();
+    for (int index = 0;
+        index < query.keywords.size() && positionCount > MAX_PROBED_COUNT;
+        index++) {
+      if ((scan.getProvenConditions() >>> index & 1) == 0
+          && getFilter(index).getDensity() * (float) context.getLeaf().getMaxDocument()
+              < positionCount / MAX_PROBES_PER_KEYWORD_DOCUMENT) {
+        return true;
+      }
     }
-    scratch.release(candidates);
-    return keptCount;
+    return false;
   }
 
   /**
@@ -201,17 +225,18 @@ public final class FlatLeaf {
   private boolean tryCountClause(int clauseIndex, CountBatch batch) {
     LeafClause clause = findClause(clauseIndex);
     for (int rank = clause == null ? -1 : clause.getLeadCount() - 1; rank >= 0; rank--) {
-      Lead lead = requireNonNull(clause).findLead(rank, context);
+      Lead lead = requireNonNull(clause).findLead(rank, /* minScore= */ 0, context);
       if (lead == null) {
         return false;
       }
-      PositionScan scan = PositionScan.open(clause, rank, lead, batch.scratch);
+      PositionScan scan = PositionScan.open(clause, rank, lead, batch);
       if (Math.min(scan.estimateCount(), (float) batch.getMissingCount())
-          > (float) batch.getRemainingCount()) {
+              > (float) batch.getRemainingCount()
+          || hasRarerKeyword(scan)) {
         return false;
       }
       batch.startLead(clause);
-      if (!scan.isEmpty() && !scan.listPositions(batch, batch.scratch)) {
+      if (!scan.isEmpty() && !scan.listPositions(batch)) {
         return false;
       }
     }

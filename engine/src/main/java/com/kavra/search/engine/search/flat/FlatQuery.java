@@ -10,6 +10,7 @@ import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,19 @@ public final class FlatQuery {
 
   final List<TextClause> clauses = new ArrayList<>(2);
 
-  /** Each is cheap to bind and to probe. Those on postings precede those on columns. */
+  /** Each is cheap to bind and to probe. The first are those of {@link #keywords}. */
   final List<QueryPlan> filters = new ArrayList<>();
+
+  /** The filters on one term. */
+  final List<Keyword> keywords = new ArrayList<>();
 
   /** Null if the order is led by descending score. */
   final @Nullable NumericSortColumn sortColumn;
 
   /** The range to which the filters restrict {@link #sortColumn}, if they do. */
   final @Nullable EncodedRange sortedRange;
+
+  record Keyword(String field, BytesRef value) {}
 
   private FlatQuery(@Nullable NumericSortColumn sortColumn, @Nullable EncodedRange sortedRange) {
     this.sortColumn = sortColumn;
@@ -122,7 +128,12 @@ public final class FlatQuery {
       return tryAddFilter(constant.filter());
     }
     if (isProbedCheaply(plan) && filters.size() < MAX_FILTER_COUNT) {
-      filters.add(plan instanceof QueryPlan.InPostings ? 0 : filters.size(), plan);
+      if (plan instanceof QueryPlan.InPostings(PostingsKey.SingleTerm term)) {
+        filters.add(keywords.size(), plan);
+        keywords.add(new Keyword(term.field(), new BytesRef(term.term())));
+      } else {
+        filters.add(plan);
+      }
       return true;
     }
     return plan instanceof QueryPlan.All;

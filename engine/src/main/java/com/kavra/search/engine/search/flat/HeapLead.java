@@ -1,7 +1,10 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
+import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A lead on the heap, for a term without a co-occurrence index. Each position has a 64-bit Bloom
@@ -81,23 +84,18 @@ final class HeapLead extends Lead {
         + 2L * Math.min(size, MAX_RUN_COUNT) * Integer.BYTES;
   }
 
-  /**
-   * Returns the two bits, which may be one, that {@code relation} with a term sets in a signature.
-   */
-  static long computeSignature(int termId, Relation relation) {
-    long hash = (4L * termId + relation.ordinal() + 1) * 0x9E3779B97F4A7C15L;
-    hash = (hash ^ hash >>> Integer.SIZE) * 0x9E3779B97F4A7C15L;
-    return 1L << (hash >>> 58) | 1L << (hash >>> 52);
-  }
-
   @Override
   boolean listsTerm(int termId) {
     return termId >= 0 && termId < leadId;
   }
 
   @Override
-  PositionFilter openSet(int termId, Relation relation, Scratch scratch) {
-    return new SignatureFilter(computeSignature(termId, relation));
+  @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch) {
+    // The rows do not tell the neighbours of a lead without an id.
+    boolean isAdjacency = relation != TermRelation.CONTAINS && relation != TermRelation.REPEATS;
+    return isAdjacency && leadId == TokenRows.MAX_TERM_COUNT
+        ? null
+        : new SignatureFilter(relation.computeSignature(termId));
   }
 
   @Override

@@ -1,12 +1,14 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.postings.set.DocumentSetReader;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link HeapLead} from the rows of a term's documents. Not thread-safe. */
 final class HeapLeadBuilder {
@@ -17,6 +19,7 @@ final class HeapLeadBuilder {
   private static final int FREQUENCY_MASK = 0xFFFF00;
 
   private final int leadId;
+  private final @Nullable RareTerm rareLead;
   private final TokenRows rows;
   private final int[] documents;
   private final long[] signatures;
@@ -24,7 +27,8 @@ final class HeapLeadBuilder {
   /** For each document, its class with inverted frequencies above its index. */
   private final long[] sortKeys;
 
-  private HeapLeadBuilder(int leadId, TokenRows rows, int size) {
+  private HeapLeadBuilder(int leadId, @Nullable RareTerm rareLead, TokenRows rows, int size) {
+    this.rareLead = rareLead;
     this.leadId = leadId;
     this.rows = rows;
     documents = new int[size];
@@ -34,9 +38,19 @@ final class HeapLeadBuilder {
 
   /** Returns the lead of the term with {@code leadId}, which has {@code members}. */
   static HeapLead buildLead(int leadId, DocumentSet members, TokenRows rows) {
+    return buildLead(leadId, /* rareLead= */ null, members, rows);
+  }
+
+  /** Returns the lead of a term without an id, which has {@code members}. It lists every id. */
+  static HeapLead buildRareLead(RareTerm term, DocumentSet members, TokenRows rows) {
+    return buildLead(TokenRows.MAX_TERM_COUNT, term, members, rows);
+  }
+
+  private static HeapLead buildLead(
+      int leadId, @Nullable RareTerm rareLead, DocumentSet members, TokenRows rows) {
     long temporaryBytes = BYTES_PER_DOCUMENT * members.getSize();
     CurrentTask.reserveMemory(temporaryBytes);
-    HeapLeadBuilder builder = new HeapLeadBuilder(leadId, rows, members.getSize());
+    HeapLeadBuilder builder = new HeapLeadBuilder(leadId, rareLead, rows, members.getSize());
     builder.readRows(new DocumentSetReader(members), Scratch.getForThread());
     HeapLead lead = builder.createLead();
     CurrentTask.releaseMemory(temporaryBytes);
@@ -71,26 +85,39 @@ final class HeapLeadBuilder {
       if (termId == leadId) {
         leadFrequency++;
         if (isListed(previousId)) {
-          signature |= HeapLead.computeSignature(previousId, Lead.Relation.PRECEDES_LEAD);
+          signature |= TermRelation.PRECEDES_LEAD.computeSignature(previousId);
         }
       } else if (isListed(termId)) {
-        long bits = HeapLead.computeSignature(termId, Lead.Relation.CONTAINS);
-        int frequency =
-            (signature & bits) == bits ? rows.countOccurrences(start, wordCount, termId) : 1;
+        long bits = TermRelation.CONTAINS.computeSignature(termId);
+        int frequency = (signature & bits) == bits ? countUpTo(start, position, termId) : 1;
         otherFrequency = Math.max(otherFrequency, frequency);
         signature |= bits;
         if (frequency > 1) {
-          signature |= HeapLead.computeSignature(termId, Lead.Relation.REPEATS);
+          signature |= TermRelation.REPEATS.computeSignature(termId);
         }
         if (previousId == leadId) {
-          signature |= HeapLead.computeSignature(termId, Lead.Relation.FOLLOWS_LEAD);
+          signature |= TermRelation.FOLLOWS_LEAD.computeSignature(termId);
         }
       }
       previousId = termId;
     }
+    if (rareLead != null) {
+      leadFrequency = rareLead.countOccurrences(documents[index]);
+    }
     signatures[index] = signature;
     int scoreClass = Lead.packClass(leadFrequency, otherFrequency, rows.getNorm(start));
     sortKeys[index] = (long) (scoreClass ^ FREQUENCY_MASK) << Integer.SIZE | index;
+  }
+
+  /**
+   * Returns the occurrences of {@code termId} in a row, up to and including {@code lastPosition}.
+   */
+  private int countUpTo(int start, int lastPosition, int termId) {
+    int frequency = 0;
+    for (int position = 0; position <= lastPosition; position++) {
+      frequency += rows.getTermId(start, position) == termId ? 1 : 0;
+    }
+    return frequency;
   }
 
   private boolean isListed(int termId) {

@@ -4,20 +4,16 @@ import com.kavra.search.engine.batch.Scratch;
 
 /** Passes the competitive hits of one leaf to the search's collector. Not thread-safe. */
 final class HitBatch extends CandidateBatch {
+  /** The condition that a document's key is competitive, unless an update has changed it. */
+  static final int KEY_CONDITION = CLAUSE_CONDITION >>> 1;
+
   private static final int MAX_TARGET_SIZE = 256;
 
   final DistinctCollector collector;
-  private final boolean isByScore;
 
-  HitBatch(
-      FlatLeaf leaf,
-      DistinctCollector collector,
-      boolean isByScore,
-      int maxCandidateCount,
-      Scratch scratch) {
+  HitBatch(FlatLeaf leaf, DistinctCollector collector, int maxCandidateCount, Scratch scratch) {
     super(leaf, maxCandidateCount, scratch);
     this.collector = collector;
-    this.isByScore = isByScore;
   }
 
   /** Precedes the candidates of each lead, whose first batch has {@code firstSize}. */
@@ -27,23 +23,19 @@ final class HitBatch extends CandidateBatch {
   }
 
   @Override
-  boolean evaluateDocuments(LeafClause source, boolean matchesClause) {
-    targetSize = Math.min(2 * targetSize, MAX_TARGET_SIZE);
+  boolean evaluateDocuments(LeafClause source, int provenConditions) {
+    targetSize = Math.min(targetSize + targetSize / 2 + 1, MAX_TARGET_SIZE);
     float[] scores = scratch.borrowFloats();
     long[] keys = scratch.borrowLongs();
     boolean isEvaluated = true;
-    if (isByScore) {
-      source.scoreDocuments(documents, count, scores, scratch);
-      retainScores(scores, collector.getMinCompetitiveScore());
-      count = leaf.retainFiltered(documents, count, scores, scratch);
+    if (leaf.query.sortColumn == null) {
+      retainScoredHits(source, provenConditions, scores);
       isEvaluated = leaf.tryRaiseScores(source, documents, count, scores, scratch);
     } else {
-      retainCompetitiveKeys(scores, keys);
-      if (!matchesClause && count > 0) {
-        source.scoreDocuments(documents, count, scores, scratch);
-        retainScores(scores, /* minScore= */ 0);
+      if ((provenConditions & KEY_CONDITION) == 0) {
+        retainCompetitiveKeys(scores, keys);
       }
-      count = leaf.retainFiltered(documents, count, scratch);
+      retainHits(source, provenConditions);
     }
     if (isEvaluated && count > 0) {
       collector.computeKeys(documents, count, scores, keys);
@@ -54,15 +46,19 @@ final class HitBatch extends CandidateBatch {
     return isEvaluated;
   }
 
-  private void retainScores(float[] scores, float minScore) {
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      float score = scores[i];
-      documents[keptCount] = documents[i];
-      scores[keptCount] = score;
-      keptCount += score >= minScore ? 1 : 0;
+  /** Keeps the hits whose score in {@code source} is competitive, and sets their {@code scores}. */
+  private void retainScoredHits(LeafClause source, int provenConditions, float[] scores) {
+    count = leaf.retainByKeywords(documents, count, provenConditions, scratch);
+    source.scoreDocuments(documents, count, scores, scratch);
+    retainScores(scores, collector.getMinCompetitiveScore());
+    int[] candidates = scratch.borrowInts();
+    System.arraycopy(documents, 0, candidates, 0, count);
+    count = leaf.retainByOtherFilters(documents, count, scratch);
+    for (int i = 0, keptIndex = 0; keptIndex < count; i++) {
+      scores[keptIndex] = scores[i];
+      keptIndex += candidates[i] == documents[keptIndex] ? 1 : 0;
     }
-    count = keptCount;
+    scratch.release(candidates);
   }
 
   private void retainCompetitiveKeys(float[] scores, long[] keys) {

@@ -1,6 +1,8 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,23 +13,30 @@ abstract sealed class Lead permits StoredLead, HeapLead {
   /** The frequency of a class whose documents may have any. */
   static final int UNBOUNDED_FREQUENCY = 0xFF;
 
-  /** What the documents of a {@link PositionFilter} do with another term. */
-  enum Relation {
-    CONTAINS,
-    REPEATS,
-    /** The other term has the position after the lead's. */
-    FOLLOWS_LEAD,
-    PRECEDES_LEAD
-  }
-
   final int size;
 
   /** For each run, its {@linkplain #packClass class} and its end position. */
   final int[] runs;
 
+  /**
+   * The first position of the longest run. Its documents ascend and lie closest together, so
+   * reading their columns misses the cache least.
+   */
+  final int densestPosition;
+
   Lead(int size, int[] runs) {
     this.size = size;
     this.runs = runs;
+    int longestStart = 0;
+    for (int run = 0, start = 0, maxLength = 0;
+        run < runs.length;
+        start = runs[run + 1], run += 2) {
+      if (runs[run + 1] - start > maxLength) {
+        maxLength = runs[run + 1] - start;
+        longestStart = start;
+      }
+    }
+    densestPosition = longestStart;
   }
 
   /**
@@ -57,11 +66,16 @@ abstract sealed class Lead permits StoredLead, HeapLead {
 
   /**
    * Returns at least the positions that have {@code relation} with a listed term, or null if there
-   * is no such set. There is one for {@link Relation#CONTAINS}.
+   * is no such set. There is one for {@link TermRelation#CONTAINS}.
    */
-  abstract @Nullable PositionFilter openSet(int termId, Relation relation, Scratch scratch);
+  abstract @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch);
 
-  /** Returns whether a set of {@link Relation#CONTAINS} has no other positions. */
+  /** Returns exactly the positions that have a keyword value, or null if there is no such set. */
+  @Nullable PositionFilter openKeywordSet(int fieldOrdinal, BytesRef value) {
+    return null;
+  }
+
+  /** Returns whether a set of {@link TermRelation#CONTAINS} has no other positions. */
   abstract boolean hasExactSets();
 
   /** Replaces each of the first {@code count} of {@code positions} by its document. */

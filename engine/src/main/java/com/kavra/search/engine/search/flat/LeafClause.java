@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.SortedPrefix;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -55,7 +56,7 @@ final class LeafClause {
       return null;
     }
     LeafClause opened = new LeafClause(clause, field, weights);
-    return opened.tryFindTerms(terms) ? opened : null;
+    return opened.tryFindTerms(terms, context) ? opened : null;
   }
 
   int getPresentCount() {
@@ -90,27 +91,30 @@ final class LeafClause {
   /**
    * Returns what every match does with the term of {@code rank}, beside that of {@code leadRank}.
    */
-  Lead.Relation getRelation(int leadRank, int rank) {
+  TermRelation getRelation(int leadRank, int rank) {
     int distance =
         clause.isPhrase()
             ? clause.positions()[termIndexes[rank]] - clause.positions()[termIndexes[leadRank]]
             : 0;
     return switch (distance) {
-      case 1 -> Lead.Relation.FOLLOWS_LEAD;
-      case -1 -> Lead.Relation.PRECEDES_LEAD;
-      default -> Lead.Relation.CONTAINS;
+      case 1 -> TermRelation.FOLLOWS_LEAD;
+      case -1 -> TermRelation.PRECEDES_LEAD;
+      default -> TermRelation.CONTAINS;
     };
   }
 
   /** See {@link FieldIndex#findLead}. */
-  @Nullable Lead findLead(int rank, LeafContext context) {
+  @Nullable Lead findLead(int rank, float minScore, LeafContext context) {
     RareTerm rare = rareTerms[termIndexes[rank]];
-    return rare != null ? rare.createLead() : field.findLead(getTermId(rank), context);
+    return rare != null ? rare.getLead() : field.findLead(this, rank, minScore, context);
   }
 
   /** See {@link FieldIndex#findPrefix}. */
-  SortedPrefix.@Nullable Cursor findPrefix(int rank, ColumnOrder order, LeafContext context) {
-    return getTermId(rank) < 0 ? null : field.findPrefix(getTermId(rank), order, context);
+  SortedPrefix.@Nullable Cursor findPrefix(
+      int rank, ColumnOrder order, int listCount, LeafContext context) {
+    return getTermId(rank) < 0
+        ? null
+        : field.findPrefix(getTermId(rank), order, listCount, context);
   }
 
   /**
@@ -156,7 +160,7 @@ final class LeafClause {
     scratch.release(starts);
   }
 
-  private boolean tryFindTerms(FieldTerms terms) {
+  private boolean tryFindTerms(FieldTerms terms, LeafContext context) {
     for (int term = 0; term < termIds.length; term++) {
       termIds[term] = field.findTermId(clause.terms()[term]);
     }
@@ -164,12 +168,14 @@ final class LeafClause {
       if (termIds[term] >= 0) {
         documentCounts[term] = field.estimateDocumentCount(termIds[term]);
       } else if (termIds[term] == TokenRows.NO_TERM) {
-        RareTerm rare = RareTerm.decodePostings(terms.findPostings(clause.terms()[term]));
+        RareTerm rare =
+            new RareTerm.Key(clause.field(), clause.terms()[term])
+                .findTerm(terms, field.getRows(), context);
         if (rare == null) {
           return false;
         }
         rareTerms[term] = rare;
-        documentCounts[term] = rare.getDocumentCount();
+        documentCounts[term] = rare.getLead().size;
       }
       if (documentCounts[term] > 0) {
         insertByRarity(term);
@@ -202,10 +208,7 @@ final class LeafClause {
       }
       return;
     }
-    TokenRows rows = field.getRows();
-    for (int i = 0, termId = termIds[term]; i < count; i++) {
-      frequencies[i] = rows.countOccurrences(starts[i], wordCounts[i], termId);
-    }
+    field.getRows().gatherFrequencies(termIds[term], starts, wordCounts, count, frequencies);
   }
 
   private void addScores(int term, int[] starts, int[] frequencies, int count, float[] scores) {

@@ -2,18 +2,23 @@ package com.kavra.search.engine.search.flat;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The positions of a {@link Lead} that have every term that its clause requires, as far as the
- * lead's sets tell. It reads them as one bitmap for each <em>chunk</em> of positions. Not
- * thread-safe.
+ * The positions of a {@link Lead} that have every required term and keyword, as far as the lead's
+ * sets tell. It reads them as one bitmap for each <em>chunk</em> of positions. Not thread-safe.
  */
 final class PositionScan {
   /** The cost of evaluating a document that a set would have excluded. */
-  static final float CANDIDATE_NANOS = 35;
+  static final float CANDIDATE_NANOS = 50;
 
   private static final int MIN_CHUNK_SIZE = 2048;
   private static final int MAX_CHUNK_SIZE = Scratch.BATCH_SIZE * Long.SIZE;
@@ -26,23 +31,33 @@ final class PositionScan {
   /** From the smallest. */
   private final PositionFilter[] sets;
 
+  /** For each set, the {@linkplain CandidateBatch#CLAUSE_CONDITION condition} that needs it. */
+  private final int[] setConditions;
+
   private int setCount;
-  private boolean isExact;
+  private int provenConditions;
 
   private PositionScan(Lead lead, int maxSetCount) {
     this.lead = lead;
     this.sets = new PositionFilter[maxSetCount];
+    this.setConditions = new int[maxSetCount];
   }
 
-  /** Returns the scan of the matches of {@code clause} among the documents of a lead. */
-  static PositionScan open(LeafClause clause, int leadRank, Lead lead, Scratch scratch) {
-    PositionScan scan = new PositionScan(lead, clause.getPresentCount());
-    scan.isExact = clause.clause.minimumCount() == 1;
-    if (!scan.isExact && clause.requiresLaterTerms(leadRank)) {
-      scan.isExact = lead.hasExactSets() && !clause.clause.isPhrase();
+  /** Returns the scan of the hits of {@code clause} among the documents of a lead. */
+  static PositionScan open(LeafClause clause, int leadRank, Lead lead, CandidateBatch batch) {
+    List<FlatQuery.Keyword> keywords = batch.leaf.query.keywords;
+    PositionScan scan = new PositionScan(lead, clause.getPresentCount() + keywords.size());
+    if (clause.clause.minimumCount() == 1) {
+      scan.provenConditions = CandidateBatch.CLAUSE_CONDITION;
+    } else if (clause.requiresLaterTerms(leadRank)) {
+      boolean isExact = lead.hasExactSets() && !clause.clause.isPhrase();
+      scan.provenConditions = isExact ? CandidateBatch.CLAUSE_CONDITION : 0;
       for (int rank = leadRank + 1; rank < clause.getPresentCount() && !scan.isEmpty(); rank++) {
-        scan.addTerm(clause.getTermId(rank), clause.getRelation(leadRank, rank), scratch);
+        scan.addTerm(clause.getTermId(rank), clause.getRelation(leadRank, rank), batch.scratch);
       }
+    }
+    for (int i = 0; i < keywords.size() && lead.hasExactSets() && !scan.isEmpty(); i++) {
+      scan.addKeyword(keywords.get(i), 1 << i, batch.leaf.context.getLeaf());
     }
     return scan;
   }
@@ -51,9 +66,9 @@ final class PositionScan {
     return lead.size == 0 || (setCount > 0 && sets[0].getSize() == 0);
   }
 
-  /** Returns whether all positions that were loaded so far match the clause. */
-  boolean isExact() {
-    return isExact;
+  /** Returns the conditions that all positions that were loaded so far are known to satisfy. */
+  int getProvenConditions() {
+    return provenConditions;
   }
 
   /** Returns the number of positions if the sets were independent. */
@@ -85,9 +100,10 @@ final class PositionScan {
 
   /**
    * Writes to {@code words} the bitmap of the positions from {@code start}, a multiple of 64, to
-   * {@code end - 1}, and returns whether it has any.
+   * {@code end - 1}, and returns their number.
    */
-  boolean loadChunk(int start, int end, long[] words, Scratch scratch) {
+  int loadChunk(int start, int end, long[] words, Scratch scratch) {
+    CurrentTask.pollPreemption();
     int wordCount = DocumentSet.countWords(end - start);
     if (setCount == 0) {
       Arrays.fill(words, 0, wordCount, -1L);
@@ -99,8 +115,8 @@ final class PositionScan {
     long[] setWords = scratch.borrowLongs();
     float chunkShare = (float) (end - start) / (float) lead.size;
     for (int set = 1; set < setCount && count > 0; set++) {
-      if (sets[set].estimateReadNanos() * chunkShare > (float) count * CANDIDATE_NANOS) {
-        isExact = false;
+      if (sets[set].estimateReadNanos() * chunkShare > 2 * CANDIDATE_NANOS * (float) count) {
+        provenConditions &= ~setConditions[set];
         continue;
       }
       sets[set].fillWords(start, end, setWords);
@@ -110,17 +126,24 @@ final class PositionScan {
       count = DocumentSet.countBits(words, wordCount);
     }
     scratch.release(setWords);
-    return count > 0;
+    return count;
   }
 
-  /** Passes all positions to {@code batch}. Returns false if the batch has asked to stop. */
-  boolean listPositions(CandidateBatch batch, Scratch scratch) {
-    long[] words = scratch.borrowLongs();
+  /** Passes all positions to {@code batch}, the densest first. Returns whether to continue. */
+  boolean listPositions(CandidateBatch batch) {
+    int middle = lead.densestPosition & -Long.SIZE;
+    return listRange(middle, lead.size, batch)
+        && listRange(0, middle, batch)
+        && batch.flushPositions(this);
+  }
+
+  private boolean listRange(int rangeStart, int rangeEnd, CandidateBatch batch) {
+    long[] words = batch.scratch.borrowLongs();
     boolean continues = true;
     int chunkSize = chooseChunkSize();
-    for (int start = 0; start < lead.size && continues; start += chunkSize) {
-      int end = Math.min(lead.size, start + chunkSize);
-      if (loadChunk(start, end, words, scratch)) {
+    for (int start = rangeStart, end; start < rangeEnd && continues; start = end) {
+      end = Math.min(rangeEnd, (start & -chunkSize) + chunkSize);
+      if (loadChunk(start, end, words, batch.scratch) > 0) {
         int wordCount = DocumentSet.countWords(end - start);
         for (int word = 0; word < wordCount && continues; word++) {
           if (words[word] != 0) {
@@ -130,25 +153,38 @@ final class PositionScan {
         }
       }
     }
-    scratch.release(words);
-    return continues && batch.flushPositions(this);
+    batch.scratch.release(words);
+    return continues;
   }
 
-  private void addTerm(int termId, Lead.Relation relation, Scratch scratch) {
+  private void addTerm(int termId, TermRelation relation, Scratch scratch) {
     if (!lead.listsTerm(termId)) {
-      isExact = false;
+      provenConditions &= ~CandidateBatch.CLAUSE_CONDITION;
       return;
     }
     PositionFilter set = lead.openSet(termId, relation, scratch);
     addSet(
-        set != null ? set : requireNonNull(lead.openSet(termId, Lead.Relation.CONTAINS, scratch)));
+        set != null ? set : requireNonNull(lead.openSet(termId, TermRelation.CONTAINS, scratch)),
+        CandidateBatch.CLAUSE_CONDITION);
   }
 
-  private void addSet(PositionFilter set) {
+  private void addKeyword(FlatQuery.Keyword keyword, int condition, Leaf leaf) {
+    FieldMapping field = leaf.getLevels().findField(NestedLevels.ROOT, keyword.field());
+    PositionFilter set =
+        field == null ? null : lead.openKeywordSet(field.ordinal(), keyword.value());
+    if (set != null) {
+      provenConditions |= condition;
+      addSet(set, condition);
+    }
+  }
+
+  private void addSet(PositionFilter set, int condition) {
     int index = setCount++;
     for (; index > 0 && sets[index - 1].getSize() > set.getSize(); index--) {
       sets[index] = sets[index - 1];
+      setConditions[index] = setConditions[index - 1];
     }
     sets[index] = set;
+    setConditions[index] = condition;
   }
 }

@@ -25,6 +25,9 @@ final class PrefixTable {
   /** Bounds the time that a search holds the lock, to about half a millisecond. */
   private static final int MAX_BATCHES_PER_SEARCH = 2;
 
+  /** A build reads this many documents in the time that a search evaluates one. */
+  private static final int BUILT_DOCUMENTS_PER_CANDIDATE = 3;
+
   private static final long PREFIX_OVERHEAD_BYTES = 160;
 
   private final SegmentField field;
@@ -33,6 +36,11 @@ final class PrefixTable {
 
   /** By term id. Each has every update before {@link #logPosition}. Written under this lock. */
   private final AtomicReferenceArray<@Nullable SortedPrefix> prefixes;
+
+  /**
+   * By term id, the documents that searches evaluated for lack of a prefix. Races may lose some.
+   */
+  private final int[] listedCounts;
 
   private final Map<Integer, GradualValue<SortedPrefix>> builds = new ConcurrentHashMap<>();
 
@@ -50,12 +58,13 @@ final class PrefixTable {
     this.log = log;
     this.isDescending = isDescending;
     prefixes = new AtomicReferenceArray<>(field.getTermCount());
+    listedCounts = new int[field.getTermCount()];
     memoryBytes = estimateEmptyBytes(field.getTermCount());
     logPosition = log.getEndPosition();
   }
 
   static long estimateEmptyBytes(int termCount) {
-    return (long) termCount * Integer.BYTES;
+    return 2L * termCount * Integer.BYTES;
   }
 
   boolean isOf(UpdateLog otherLog) {
@@ -68,16 +77,24 @@ final class PrefixTable {
 
   /**
    * Returns a cursor over a term's prefix, or null if there is none for the snapshot of {@code
-   * column} yet. A call that finds no prefix does a part of its build.
+   * column} yet. A call that finds no prefix does a part of its build, once searches have spent as
+   * much without it.
+   *
+   * @param listCount the documents that the search must evaluate without it
    */
-  SortedPrefix.@Nullable Cursor findPrefix(int termId, NumericColumn column, LeafContext context) {
+  SortedPrefix.@Nullable Cursor findPrefix(
+      int termId, NumericColumn column, int listCount, LeafContext context) {
     long endPosition = log.getEndPosition();
     if (logPosition < endPosition && !tryApplyUpdates(endPosition)) {
       return null;
     }
     SortedPrefix prefix = prefixes.getAcquire(termId);
-    if (prefix == null || prefix.isWorn(field.estimateDocumentCount(termId))) {
-      prefix = continueBuild(termId, context);
+    int size = field.estimateDocumentCount(termId);
+    if (prefix == null || prefix.isWorn(size)) {
+      listedCounts[termId] = (int) Math.min(size, (long) listedCounts[termId] + listCount);
+      if (listedCounts[termId] >= size / BUILT_DOCUMENTS_PER_CANDIDATE) {
+        prefix = continueBuild(termId, context);
+      }
     }
     return prefix == null ? null : prefix.openUpdatedCursor(column);
   }

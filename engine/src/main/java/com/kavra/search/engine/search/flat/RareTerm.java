@@ -1,29 +1,66 @@
 package com.kavra.search.engine.search.flat;
 
+import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermPostings;
+import com.kavra.search.engine.search.cache.CacheKey;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded postings of a term that the rows omit. Immutable. */
-final class RareTerm {
+final class RareTerm implements LeafValue {
   private static final int MAX_OCCURRENCE_COUNT = 8192;
 
   /** For each occurrence, its document above its position. Ascending. */
   private final long[] occurrences;
 
-  private final int documentCount;
+  private final Lead lead;
 
-  private RareTerm(long[] occurrences, int documentCount) {
-    this.occurrences = occurrences;
-    this.documentCount = documentCount;
+  /** The cache key of a term that recurs in searches of a segment. */
+  record Key(FieldKey field, BytesRef term) implements CacheKey<RareTerm> {
+    @Override
+    public long getMemoryBytes() {
+      return term.length;
+    }
+
+    /**
+     * Returns the term in the leaf of {@code context}, or null if its postings are too long to
+     * decode for one search.
+     *
+     * @param terms the field in that leaf, which has {@code rows}
+     */
+    @Nullable RareTerm findTerm(FieldTerms terms, TokenRows rows, LeafContext context) {
+      boolean isCacheable = terms instanceof StoredField;
+      RareTerm cached = isCacheable ? context.findOptionalValue(this) : null;
+      if (cached != null) {
+        return cached;
+      }
+      TermPostings postings = terms.findPostings(term);
+      RareTerm decoded = decodePostings(postings);
+      if (decoded == null || !isCacheable || !context.isRecurring(this)) {
+        return decoded;
+      }
+      RareTerm indexed =
+          new RareTerm(
+              decoded.occurrences,
+              HeapLeadBuilder.buildRareLead(decoded, postings.getDocuments(), rows));
+      context.putOptionalValue(this, indexed);
+      return indexed;
+    }
   }
 
-  /**
-   * Returns the term of {@code postings}, or null if they are too long to decode for one search.
-   */
-  static @Nullable RareTerm decodePostings(TermPostings postings) {
+  private RareTerm(long[] occurrences, Lead lead) {
+    this.occurrences = occurrences;
+    this.lead = lead;
+  }
+
+  private static @Nullable RareTerm decodePostings(TermPostings postings) {
     int occurrenceCount = postings.countOccurrences();
     if (occurrenceCount > MAX_OCCURRENCE_COUNT) {
       return null;
@@ -32,23 +69,19 @@ final class RareTerm {
     LongArrayList occurrences = new LongArrayList(occurrenceCount);
     postings.visitOccurrences(
         (document, position) -> occurrences.add(packOccurrence(document, position)));
-    return new RareTerm(occurrences.toLongArray(), postings.getDocumentCount());
+    int[] documents = new int[postings.getDocumentCount()];
+    postings.getDocuments().copyMembers(0, documents, 0, documents.length);
+    return new RareTerm(
+        occurrences.toLongArray(), HeapLead.createUnindexed(documents, documents.length));
   }
 
-  int getDocumentCount() {
-    return documentCount;
+  @Override
+  public long getMemoryBytes() {
+    return (long) occurrences.length * Long.BYTES + lead.getMemoryBytes();
   }
 
-  Lead createLead() {
-    int[] documents = new int[documentCount];
-    int count = 0;
-    for (long occurrence : occurrences) {
-      int document = (int) (occurrence >>> Integer.SIZE);
-      if (count == 0 || documents[count - 1] != document) {
-        documents[count++] = document;
-      }
-    }
-    return HeapLead.createUnindexed(documents, count);
+  Lead getLead() {
+    return lead;
   }
 
   /** Returns the index of the first occurrence in {@code document} or a later one. */

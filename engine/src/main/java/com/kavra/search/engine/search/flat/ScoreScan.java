@@ -3,6 +3,7 @@ package com.kavra.search.engine.search.flat;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.ArrayList;
@@ -98,10 +99,11 @@ final class ScoreScan {
     for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
       scoreLimit += clause.clause.isPhrase() ? 0 : clause.getWeight(rank);
     }
-    if (scoreLimit + computeRoundingError(scoreLimit) < batch.collector.getMinCompetitiveScore()) {
+    float minScore = batch.collector.getMinCompetitiveScore() - computeRoundingError(scoreLimit);
+    if (scoreLimit < minScore) {
       return true;
     }
-    Lead lead = clause.findLead(leadRank, batch.leaf.context);
+    Lead lead = clause.findLead(leadRank, minScore, batch.leaf.context);
     if (lead == null) {
       return false;
     }
@@ -151,12 +153,16 @@ final class ScoreScan {
       int leadFrequency = Lead.getLeadFrequency(runs[run]);
       int frequency = isFrequencyShared ? Math.min(leadFrequency, otherFrequency) : leadFrequency;
       baseScore = unlistedWeight + leadWeight * computeFactor(frequency, norm);
-      repeatFactor = computeFactor(otherFrequency, norm);
+      repeatFactor = listedWeight > 0 ? computeFactor(otherFrequency, norm) : 0;
       if (isRunCompetitive()) {
         singleFactor = computeFactor(1, norm);
-        PositionScan positions = scan != null ? scan : openSets();
-        if (positions.isEmpty()) {
-          return true;
+        PositionScan positions = scan;
+        if (positions == null) {
+          positions = openSets();
+          if (positions.isEmpty()
+              || (lead.hasExactSets() && batch.leaf.hasRarerKeyword(positions))) {
+            return positions.isEmpty();
+          }
         }
         if (!scanRun(positions, run == 0 ? 0 : runs[run - 1], runs[run + 1])) {
           return false;
@@ -177,7 +183,7 @@ final class ScoreScan {
   }
 
   private PositionScan openSets() {
-    PositionScan opened = PositionScan.open(clause, leadRank, lead, scratch);
+    PositionScan opened = PositionScan.open(clause, leadRank, lead, batch);
     scan = opened;
     chunkSize = optionalCount > 0 ? OPTIONAL_CHUNK_SIZE : opened.chooseChunkSize();
     levels = new long[1 + Math.min(optionalCount, MAX_LEVEL)][];
@@ -189,7 +195,7 @@ final class ScoreScan {
     optionalWords = new long[optionalCount][];
     for (int i = 0; i < optionalCount; i++) {
       optionalSets[i] =
-          requireNonNull(lead.openSet(optionalIds[i], Lead.Relation.CONTAINS, scratch));
+          requireNonNull(lead.openSet(optionalIds[i], TermRelation.CONTAINS, scratch));
       optionalWords[i] = scratch.borrowLongs();
     }
     return opened;
@@ -229,7 +235,7 @@ final class ScoreScan {
     chunkStart = position & -Long.SIZE;
     chunkEnd = Math.min(lead.size, (position & -chunkSize) + chunkSize);
     hasChunkRepeats = false;
-    hasChunkPositions = positions.loadChunk(chunkStart, chunkEnd, levels[0], scratch);
+    hasChunkPositions = positions.loadChunk(chunkStart, chunkEnd, levels[0], scratch) > 0;
     int wordCount = DocumentSet.countWords(chunkEnd - chunkStart);
     for (int level = 1; level < levels.length && hasChunkPositions; level++) {
       Arrays.fill(levels[level], 0, wordCount, 0);
@@ -268,7 +274,7 @@ final class ScoreScan {
     List<PositionFilter> sets = new ArrayList<>();
     for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
       if (lead.listsTerm(clause.getTermId(rank))) {
-        PositionFilter set = lead.openSet(clause.getTermId(rank), Lead.Relation.REPEATS, scratch);
+        PositionFilter set = lead.openSet(clause.getTermId(rank), TermRelation.REPEATS, scratch);
         if (set == null) {
           sets.clear();
           break;
@@ -290,7 +296,7 @@ final class ScoreScan {
         level + 1 < levels.length && baseScore + weight * repeatFactor < minScore; ) {
       weight += optionalWeights[level++];
     }
-    boolean hasRepeats = repeatFactor > singleFactor && listedWeight > 0;
+    boolean hasRepeats = repeatFactor > singleFactor;
     if (hasRepeats && !hasChunkRepeats) {
       loadRepeats();
     }

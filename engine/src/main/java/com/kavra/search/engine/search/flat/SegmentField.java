@@ -105,14 +105,15 @@ final class SegmentField implements FieldIndex, LeafValue {
   }
 
   @Override
-  public @Nullable Lead findLead(int termId, LeafContext context) {
+  public @Nullable Lead findLead(LeafClause clause, int rank, float minScore, LeafContext context) {
+    int termId = clause.getTermId(rank);
     Lead lead = leads.getAcquire(termId);
     return lead != null ? lead : createLead(termId, context);
   }
 
   @Override
   public SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, ColumnOrder order, LeafContext context) {
+      int termId, ColumnOrder order, int listCount, LeafContext context) {
     UpdateLog log = order.column().findUpdateLog(stored.getMaxDocument());
     if (log == null) {
       return null;
@@ -129,7 +130,7 @@ final class SegmentField implements FieldIndex, LeafValue {
         releaseBytes(replaced.getMemoryBytes());
       }
     }
-    return table.findPrefix(termId, order.column(), context);
+    return table.findPrefix(termId, order.column(), listCount, context);
   }
 
   int getTermCount() {

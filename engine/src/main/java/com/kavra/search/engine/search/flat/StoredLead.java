@@ -1,10 +1,12 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.PositionSet;
 import com.kavra.search.engine.postings.cooccurrence.ScoreClass;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** A lead that is read from a segment's co-occurrence file. */
@@ -51,10 +53,20 @@ final class StoredLead extends Lead {
   }
 
   @Override
-  @Nullable PositionFilter openSet(int termId, Relation relation, Scratch scratch) {
-    return relation == Relation.CONTAINS
-        ? new StoredFilter(index.openPositions(new int[] {termNumbers[termId]}, scratch)[0], size)
-        : null;
+  @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch) {
+    int termNumber = termNumbers[termId];
+    return wrapSet(
+        switch (relation) {
+          case CONTAINS -> index.openPositions(new int[] {termNumber}, scratch)[0];
+          case REPEATS -> index.openRepeatPositions(termNumber);
+          case FOLLOWS_LEAD -> index.openAdjacentPositions(termNumber, /* followsLead= */ true);
+          case PRECEDES_LEAD -> index.openAdjacentPositions(termNumber, /* followsLead= */ false);
+        });
+  }
+
+  @Override
+  @Nullable PositionFilter openKeywordSet(int fieldOrdinal, BytesRef value) {
+    return wrapSet(index.openKeywordPositions(fieldOrdinal, value));
   }
 
   @Override
@@ -70,6 +82,10 @@ final class StoredLead extends Lead {
   @Override
   long getMemoryBytes() {
     return OVERHEAD_BYTES + (long) runs.length * Integer.BYTES;
+  }
+
+  private @Nullable PositionFilter wrapSet(@Nullable PositionSet set) {
+    return set == null ? null : new StoredFilter(set, size);
   }
 
   private static int[] convertRuns(CooccurrenceIndex.Runs stored) {
