@@ -14,8 +14,8 @@ import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * that a crash at any point leaves a state that {@link #recover} accepts, and that a missing file
  * does not.
  *
- * <p>Thread-safe. Every method blocks.
+ * <p>Thread-safe. Every method blocks. A read waits for no append or fsync: a replica that lags
+ * reads each entry from here, while its log keeps syncing new ones.
  */
 final class LogFiles implements Closeable {
   static final String VOTE_FILE_NAME = "vote";
@@ -34,7 +35,10 @@ final class LogFiles implements Closeable {
   private final Path directory;
   private final int segmentBytes;
   private final FileStore fileStore;
-  private final List<LogSegment> segments = new ArrayList<>();
+  private final List<LogSegment> segments = new CopyOnWriteArrayList<>();
+
+  /** Held by reads, and by the changes that remove entries. Taken after this object's lock. */
+  private final Object readLock = new Object();
 
   LogFiles(Path directory, int segmentBytes) throws IOException {
     DurableFiles.createDirectories(directory);
@@ -114,21 +118,25 @@ final class LogFiles implements Closeable {
 
   /** Durably removes the entries from {@code index} on. */
   synchronized void truncateFrom(long index) throws IOException {
-    while (segments.size() > 1 && segments.getLast().getFirstIndex() > index) {
-      segments.get(segments.size() - 2).seal(/* withSuccessor= */ false);
-      segments.removeLast().delete();
-      DurableFiles.syncDirectory(directory);
+    synchronized (readLock) {
+      while (segments.size() > 1 && segments.getLast().getFirstIndex() > index) {
+        segments.get(segments.size() - 2).seal(/* withSuccessor= */ false);
+        segments.removeLast().delete();
+        DurableFiles.syncDirectory(directory);
+      }
+      segments.getLast().truncateFrom(index);
     }
-    segments.getLast().truncateFrom(index);
   }
 
   /** Removes the segments that end before {@code index}, and returns whether there were any. */
   synchronized boolean discardBefore(long index) throws IOException {
-    int oldCount = segments.size();
-    while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index) {
-      segments.removeFirst().closeAndRename(DISCARDED_SUFFIX);
+    synchronized (readLock) {
+      int oldCount = segments.size();
+      while (segments.size() > 1 && segments.get(1).getFirstIndex() <= index) {
+        segments.removeFirst().closeAndRename(DISCARDED_SUFFIX);
+      }
+      return segments.size() < oldCount;
     }
-    return segments.size() < oldCount;
   }
 
   /**
@@ -145,29 +153,37 @@ final class LogFiles implements Closeable {
 
   /** Replaces the log with an empty one that follows {@code checkpoint}. */
   synchronized void reset(LogCheckpoint checkpoint) throws IOException {
-    long firstIndex = checkpoint.index() + 1;
-    if (!segments.isEmpty()) {
-      truncateFrom(firstIndex);
-      if (segments.getLast().getFirstIndex() == firstIndex) {
-        segments.removeLast().close();
+    synchronized (readLock) {
+      long firstIndex = checkpoint.index() + 1;
+      if (!segments.isEmpty()) {
+        truncateFrom(firstIndex);
+        if (segments.getLast().getFirstIndex() == firstIndex) {
+          segments.removeLast().close();
+        }
       }
+      segments.add(LogSegment.create(directory, firstIndex, checkpoint.term()));
+      discardBefore(firstIndex);
+      deleteDiscardedFiles();
     }
-    segments.add(LogSegment.create(directory, firstIndex, checkpoint.term()));
-    discardBefore(firstIndex);
-    deleteDiscardedFiles();
   }
 
-  /** Returns entries from {@code firstIndex}, or none if that one has been discarded. */
-  synchronized List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes)
-      throws IOException {
-    LogSegment segment = findSegment(firstIndex);
-    return segment == null ? List.of() : segment.read(firstIndex, lastIndex, maxBytes);
+  /**
+   * Returns entries from {@code firstIndex}, or none if that one has been discarded. The entries up
+   * to {@code lastIndex} must have been written.
+   */
+  List<LogEntry> read(long firstIndex, long lastIndex, int maxBytes) throws IOException {
+    synchronized (readLock) {
+      LogSegment segment = findSegment(firstIndex);
+      return segment == null ? List.of() : segment.read(firstIndex, lastIndex, maxBytes);
+    }
   }
 
   /** Returns the size of the records that {@link #read} would read. */
-  synchronized int measureRead(long firstIndex, long lastIndex, int maxBytes) {
-    LogSegment segment = findSegment(firstIndex);
-    return segment == null ? 0 : segment.measureRead(firstIndex, lastIndex, maxBytes);
+  int measureRead(long firstIndex, long lastIndex, int maxBytes) {
+    synchronized (readLock) {
+      LogSegment segment = findSegment(firstIndex);
+      return segment == null ? 0 : segment.measureRead(firstIndex, lastIndex, maxBytes);
+    }
   }
 
   synchronized long getSizeBytes() {
@@ -185,8 +201,10 @@ final class LogFiles implements Closeable {
 
   @Override
   public synchronized void close() throws IOException {
-    while (!segments.isEmpty()) {
-      segments.removeLast().close();
+    synchronized (readLock) {
+      while (!segments.isEmpty()) {
+        segments.removeLast().close();
+      }
     }
   }
 

@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <em>earlier</em> fsync covered, which tells the two kinds of bad record apart: past that length
  * it is a write torn by a crash and was never acknowledged; before it, it is corruption.
  *
- * <p>Not thread-safe.
+ * <p>Not thread-safe, except that entries which were written earlier may be read during an append
+ * or a sync.
  */
 final class LogSegment implements Closeable {
   static final String FILE_SUFFIX = ".log";
@@ -67,9 +68,9 @@ final class LogSegment implements Closeable {
   private final long previousTerm;
 
   /** The offset of each record, and of the end of the last. */
-  private int[] offsets = {HEADER_BYTES, 0};
+  private volatile int[] offsets = {HEADER_BYTES, 0};
 
-  private int entryCount;
+  private volatile int entryCount;
   private int syncedLength = HEADER_BYTES;
   private long allocatedLength = HEADER_BYTES;
   private boolean hasSuccessor;
@@ -162,7 +163,8 @@ final class LogSegment implements Closeable {
 
   /** Durably removes the entries from {@code index} on. */
   void truncateFrom(long index) throws IOException {
-    entryCount = (int) Math.min(entryCount, index - firstIndex);
+    int keptCount = (int) Math.min(entryCount, index - firstIndex);
+    entryCount = keptCount;
     syncedLength = Math.min(syncedLength, getLength());
     writeHeader();
     channel.truncate(getLength());
@@ -316,10 +318,11 @@ final class LogSegment implements Closeable {
   }
 
   private void addOffset(int endOffset) {
-    if (++entryCount == offsets.length) {
-      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-    }
-    offsets[entryCount] = endOffset;
+    int count = entryCount + 1;
+    int[] newOffsets = count == offsets.length ? Arrays.copyOf(offsets, 2 * count) : offsets;
+    newOffsets[count] = endOffset;
+    offsets = newOffsets;
+    entryCount = count;
   }
 
   private void writeBytes(byte[] bytes, int offset, int length, long fileOffset)

@@ -2,6 +2,7 @@ package com.kavra.search.replication.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
@@ -13,18 +14,22 @@ import com.kavra.search.replication.files.DurableFiles;
 import com.kavra.search.replication.log.LogCheckpoint;
 import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.testing.FaultyDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -80,6 +85,33 @@ final class LogStoreTest implements LogStore.Listener {
     reopen(LogCheckpoint.EMPTY);
 
     assertThat(readTerms(1)).containsExactly(1L, 1L, 2L, 2L);
+  }
+
+  @Test
+  void readsEarlierEntriesWhileAWriteHangs(@TempDir Path realDirectory) throws IOException {
+    FaultyDisk disk = new FaultyDisk(realDirectory);
+    try (LogFiles files = new LogFiles(disk.getRoot().resolve("log"), SETTINGS.segmentBytes())) {
+      files.recover(new LogMetadata(), LogCheckpoint.EMPTY, new Vote(1, null, true));
+      files.append(List.of(createEntry(1, 1)), /* previousTerm= */ 0);
+      disk.blockWrites();
+      FutureTask<Boolean> sync =
+          new FutureTask<>(
+              () -> {
+                files.sync();
+                return true;
+              });
+      Thread syncThread = Thread.ofPlatform().start(sync);
+      try {
+        while (syncThread.getState() == Thread.State.RUNNABLE) {
+          Thread.onSpinWait();
+        }
+        assertThat(assertTimeoutPreemptively(Duration.ofSeconds(30), () -> files.read(1, 1, 1)))
+            .hasSize(1);
+        assertThat(sync).isNotDone();
+      } finally {
+        disk.resumeWrites();
+      }
+    }
   }
 
   @Test
