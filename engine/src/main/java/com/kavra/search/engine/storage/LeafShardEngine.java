@@ -89,6 +89,8 @@ final class LeafShardEngine implements ShardEngine {
   /** False until the first snapshot, because the constructor may run on another thread. */
   private boolean hasStartedTasks;
 
+  private long checkedBacklogBytes = -1;
+
   LeafShardEngine(
       EngineContext context, LoadedContent content, IndexSchema schema, Runnable layoutListener) {
 
@@ -147,7 +149,7 @@ final class LeafShardEngine implements ShardEngine {
         firstIndex ->
             prepareWrites(
                 operations.subList(firstIndex, operations.size()), timestampMillis, budgetMeter),
-        this::isFlushRequired,
+        this::hasGrowthRequiredFlush,
         this::flushExcess,
         this::finishEntry);
   }
@@ -612,6 +614,16 @@ final class LeafShardEngine implements ShardEngine {
       onLayoutChange();
     }
     flushExcess();
+  }
+
+  /** Runs after each write, so it computes the limit only if the node's backlog has changed. */
+  private boolean hasGrowthRequiredFlush() {
+    long backlogBytes = context.memory().getBacklogBytes();
+    if (backlogBytes == checkedBacklogBytes) {
+      return false;
+    }
+    checkedBacklogBytes = backlogBytes;
+    return isFlushRequired();
   }
 
   private void flushExcess() {

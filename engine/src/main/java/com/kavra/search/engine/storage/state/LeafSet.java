@@ -69,6 +69,9 @@ public final class LeafSet {
   private long denseBytes;
   private boolean isMeasurementOutdated;
 
+  /** {@link EngineMemory#getGrowingShareBytes} as of the last measurement. It sums all accounts. */
+  private long growingShareBytes = Long.MAX_VALUE;
+
   public LeafSet(EngineContext context) {
     this.context = context;
     this.account = context.memory().openAccount();
@@ -129,8 +132,9 @@ public final class LeafSet {
     }
     if (uncheckedBytes >= MEMORY_CHECK_INTERVAL_BYTES) {
       measureGrowingChunk();
+      return freezeIfFull();
     }
-    return freezeIfFull();
+    return freezeIfOverLimits();
   }
 
   /**
@@ -139,11 +143,18 @@ public final class LeafSet {
    * flush and merge for each document, and a search pays for every chunk of a backlog.
    */
   public boolean freezeIfFull() {
+    if (growingLeaf != null) {
+      updateAccount();
+      growingShareBytes = context.memory().getGrowingShareBytes();
+    }
+    return freezeIfOverLimits();
+  }
+
+  private boolean freezeIfOverLimits() {
     if (growingLeaf == null) {
       return false;
     }
-    updateAccount();
-    if (growingBytes >= context.memory().getGrowingShareBytes()) {
+    if (growingBytes >= growingShareBytes) {
       freezeEarly(growingLeaf);
       return true;
     }
@@ -173,7 +184,7 @@ public final class LeafSet {
     }
     denseBytes += addedBytes;
     growingBytes += addedBytes;
-    return freezeIfFull();
+    return addedBytes >= MIN_DOCUMENT_BYTES ? freezeIfFull() : freezeIfOverLimits();
   }
 
   /**
