@@ -167,7 +167,11 @@ final class Replicator {
     }
   }
 
-  /** Sends the entries that the window allows, or else a commit index that is news. */
+  /**
+   * Sends the entries that the window allows, or else a commit index that is news. A follower whose
+   * sync of a conditional commit is slow gets that index with the next append, or from a peer if a
+   * reader waits.
+   */
   void sendUpdates() {
     while (!isProbing
         && !isStopped
@@ -187,8 +191,7 @@ final class Replicator {
     }
     if (!isProbing
         && canCatchUpFromLog()
-        && getKnownCommitIndex()
-            > Math.max(sentCommitIndex, Math.min(conditionalCommitIndex, matchIndex))) {
+        && getKnownCommitIndex() > Math.max(sentCommitIndex, conditionalCommitIndex)) {
       sendAppend(List.of(), false);
     }
   }
