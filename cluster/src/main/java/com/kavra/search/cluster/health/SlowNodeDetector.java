@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.NodeEnvironment;
+import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
@@ -53,6 +54,7 @@ public final class SlowNodeDetector {
   private final ClusterMapSource mapSource;
   private final NodeHealth health;
   private final PeerCapacity capacity;
+  private final LeaderRelocator leaderRelocator;
   private final Queue<Double> cpuLosses = createSampleQueue(CPU_SAMPLE_COUNT);
   private final Queue<Double> requestedCpuLosses = createSampleQueue(CPU_SAMPLE_COUNT);
   private final Queue<Double> syncTimes = createSampleQueue(SYNC_SAMPLE_COUNT);
@@ -68,7 +70,11 @@ public final class SlowNodeDetector {
 
   /** Registers the handler of the peers' requests. May be called on any thread. */
   public SlowNodeDetector(
-      NodeEnvironment environment, ClusterMapSource mapSource, NodeHealth health) {
+      NodeEnvironment environment,
+      ClusterMapSource mapSource,
+      NodeHealth health,
+      ShardClient shardClient) {
+    leaderRelocator = new LeaderRelocator(environment, mapSource, shardClient);
     this.environment = environment;
     this.mapSource = mapSource;
     this.health = health;
@@ -89,6 +95,7 @@ public final class SlowNodeDetector {
     double requestedShare = lostShare + (1 - lostShare) * usedShareOfAvailableCores;
     cpuLosses.add(lostShare / CPU_LOSS_LIMIT);
     requestedCpuLosses.add(lostShare == 0 ? 0 : lostShare / requestedShare / CPU_LOSS_LIMIT);
+    leaderRelocator.recordCpuLoss(lostShare / CPU_LOSS_LIMIT);
     compareIfSuspected();
   }
 

@@ -172,7 +172,7 @@ public final class ClusterNode {
             searchService::setServingShare,
             replication::setNodeHealthy,
             this::transferLeaderships);
-    slowNodeDetector = new SlowNodeDetector(environment, mapSource, health);
+    slowNodeDetector = new SlowNodeDetector(environment, mapSource, health, shardClient);
     resources
         .engineFactory()
         .setIncomingBytesSupplier(replication.getFileTransfer()::getIncomingBytes);

@@ -71,6 +71,27 @@ final class SlowNodeScenarioTest {
   }
 
   @Test
+  void leadershipPassesToTheVoterThatLosesTheLeastCpuTimeAndStaysThere() {
+    scenario = new SingleShardScenario(/* seed= */ 1, 3);
+    SimulatedNode leader = scenario.getLeader();
+    List<SimulatedNode> followers =
+        scenario.getVoters().stream().filter(node -> !node.equals(leader)).toList();
+    scenario.getVoters().forEach(node -> cpuLosses.put(node, 0.3));
+    runSeconds(30);
+    assertThat(scenario.getLeader()).isEqualTo(leader);
+
+    cpuLosses.put(followers.getLast(), 0.1);
+    runSeconds(10);
+    assertThat(scenario.getLeader()).isEqualTo(followers.getLast());
+    runSeconds(40);
+
+    assertThat(scenario.getLeader()).isEqualTo(followers.getLast());
+    assertThat(listSlowNodes()).isEmpty();
+    scenario.writeDocuments(5);
+    scenario.checkSettledState();
+  }
+
+  @Test
   void onePauseExcludesNoNode() {
     scenario = new SingleShardScenario(1, 3);
 
