@@ -66,6 +66,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 
 - [The write path under sustained load](write-path.md)
 - [Write batching](write-batching.md)
+- [Write latency: round trips, feeds and slow leaders](write-latency.md)
 - [Bounding a log entry](write-budget.md)
 - [Write buffer](write-buffer.md)
 - [Retry state](retry-state.md)

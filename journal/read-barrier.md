@@ -92,3 +92,14 @@ The variants ran in one cluster (2M listings, 12 cores), which switched between 
 Spacing saves CPU only where CPU is scarce, and then a search waits in the queue anyway. So the interval is now twice the queue delay, at most 3 ms. Its floor is an eighth of the median answer time, 0.125 ms on loopback, because 16 open rounds would otherwise be used up within one slow round trip. The expected gain on the main job was 4%; what was measured is within the noise. The gain is for clients with few connections, and 1 ms may still be better at 48.
 
 On a slow network that floor sent eight rounds in each round trip. It is now half the median answer time, and still 0.125 ms on loopback. On 48 machines that saved 3% of the CPU, in one comparison (fan-out.md).
+
+## On a slow network, ask every voter
+
+At full size the barrier took 37 of a query round's 68 ms, for the slowest of 53 shards. One reply on that network had a median of 4.4 ms and a p99 of 50.
+
+A round asked one peer, and the other only after four median round trips. The timer that checked this had the same period, so a slow answer was hedged after 18 to 36 ms.
+With 53 shards, most searches had one such round. A voter now asks all its peers once the median exceeds 1 ms, and the timer runs every 4 ms. Rounds on such a network are 1 to 3 ms
+apart, so the second question costs a node at most 1,000 messages a second, and 333 from a median of 3 ms on. An answer also serves the earlier rounds that are still open.
+
+Search replicas still ask only a majority, because the voters answer all of them. Carrying questions in the answers would save no packet: each direction has its own connection,
+and a message without a response costs a TCP acknowledgement.

@@ -72,6 +72,10 @@ The host was busy, with a load average of 12 to 56, and the peak was not measure
 The pause was a wrong guess: a saturating load keeps the buffer full. So the first load of a process takes 14 to 27 s longer on 2 cores.
 The ramp still misses 50 ms in four windows of nine, in which the compiler and the deferred merges run.
 
+Release 0.6.0 runs these searches only after the load, beside its merges. In a load of 4M listings on one node they, their HTTP client and the compiler took 22% of the CPU samples while they ran.
+In a cluster, the searches of the nodes that began later also counted as traffic, and the batch pacer cut the rate to a third. A client that searches at full rate within
+seconds of a first load now meets the "None" row again. That case was not measured again.
+
 **After a crash**, the node opened HTTP at once. Its transport, HTTP and control threads then spent most of a core, apparently on the retries of waiting requests,
 and the node needed up to 48 s to become ready. It now keeps the port closed until its replicas serve and it has run its stored searches for 10 s.
 A longer warm-up would lengthen the outage.

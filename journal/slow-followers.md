@@ -42,3 +42,18 @@ One follower of the [full-size run](full-size.md#what-went-wrong) still fell out
 inferred: a voter may lag by 128 MiB, but only the leader kept that much. The other follower kept 32 MiB before its checkpoint, and
 had nothing to send if it became the leader. The leader now tells every voter the first entry that some member lacks.
 `GroupReplicaTest.nextLeaderHasTheEntriesThatAnAbsentFollowerLacks` has the sequence.
+
+## A follower that lags waited for its own fsyncs
+
+In the full-size load, the followers that set the pace had idle cores. Their writer threads should have applied far more than the 42,000 listings a second that they did:
+in a profile of one node, the writer took 6 µs of CPU for a listing.
+
+A follower that is over 4 MiB behind reads each entry from its log file, in two calls. Both took the lock that the log holds through each append and fsync, and a loading
+follower syncs without a pause. So lagging made a follower slower, on a disk that merges kept busy. Reads now take a lock of their own, which only truncations share.
+`LogStoreTest.readsEarlierEntriesWhileAWriteHangs` has the case. We found this by reading the code, and did not trace the full-size run.
+
+| Other option | Outcome |
+|---|---|
+| Sum the heap accounts once for each 16 KiB, not three times for each document | Built. They were 15% of the writer's samples. |
+| Prepare the next entry while the current one is applied | Not built. The writer spent 14% of its time preparing documents, and 23% waiting for the token stages on 5 busy cores. |
+| Allow a lag of 512 MiB, so that changing speeds average out | Rejected. If the leader fails, writes stop until that follower has caught up. |

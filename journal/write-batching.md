@@ -28,6 +28,8 @@ There are two levels. A coordinator sends one batch to each shard for all reques
 | 32 KB or more | 2 |
 | A full entry of 512 KB | 6 |
 
+Since release 0.6.0, small entries [do not wait for those in flight](write-latency.md).
+
 A limit on batches in flight at the coordinator was considered and not built. It puts a second queue of one commit latency in front of the leader's.
 
 ## Each change by itself

@@ -65,7 +65,12 @@ they take turns to send chunks of 20 ms at a common rate. Every 100 ms that rate
 or if all chunks took 12 ms longer than the fastest. It suffices to finish each request in 8 s, or a third of its timeout. So a loader gets slower
 responses, and 429 only beyond the [pending bytes](partitions.md#writes) of a node or 24 requests. One that has waited 1 s for a shard does not count.
 
-A feed that usually has at most three requests pending keeps 1.25 times its usual rate once it has more. With over 12 pending, the rate is at least 1.5 MB a second.
+A bulk is an ordinary write despite its size if it has at most 1 MB, at most 256 bytes of JSON for each item, and at most a quarter of `index` and `create` items.
+While searches are congested, such bulks use an allowance of 4 MB a second for each core, with a burst of 250 ms. Once that is exhausted they are batch writes for 5 s,
+and four times as long at each repetition, up to 5 minutes. A pause of 1 s ends the suspension. Bodies under 512 KB are parsed at normal priority.
+The node counts as serving searches once it has run 25 tasks more than 50 a second.
+
+A paced feed that usually has at most three requests pending keeps 1.25 times its usual rate once it has more. With over 12 pending, the rate is at least 1.5 MB a second.
 
 ## I/O threads
 

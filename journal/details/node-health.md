@@ -20,7 +20,7 @@ A cold node runs searches itself, and updates of ids that do not exist, so that 
 |---|---|---|
 | A restart, a lost disk, or its first search replica | Its peers' current searches. After up to 30 s more for its compiler, it takes its share gradually, and health turns green when its compiler is idle. | 45 s |
 | A restart of the whole cluster | The searches in `recent-searches` in its data directory | 10 s, after waiting up to 60 s for its replicas |
-| Storing 250,000 documents in a shard that nobody searches | Searches made from those documents. It stays in service, and stops when clients search. | 10,000 searches, or 60 s. The load is slower meanwhile. |
+| Storing 250,000 documents in a shard that nobody searches or loads | Searches made from those documents, from 3 s after the load. It stays in service, and stops when clients search or load. | 10,000 searches, or 60 s |
 
 A restarted node opens HTTP after its warm-up, or after 75 s. Without searches to run there is no delay. Warm-up searches count in the
 metrics. A node that serves 1,000 searches a second writes the last 2,048 to `recent-searches`, and deletes that file after a day without such load.

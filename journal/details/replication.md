@@ -27,9 +27,13 @@ replicas. This page covers the modules `transport` and `replication`.
 ## Writes
 
 1. The leader sends an entry to the followers while it syncs its own copy.
-2. The entry is committed once a majority has synced it. The leader tells the followers at once.
+2. The entry is committed once a majority has synced it. After its own sync, the leader sends a *conditional commit* to each voter whose copy would complete a majority.
+   That voter commits the entry when it has synced it. Otherwise, and below feature version 6, the leader announces the commit at once.
 3. Each replica applies the entry, publishes a snapshot, and reports its applied index to the leader.
 4. The leader acknowledges when a majority has applied the entry (I2).
+
+A follower can therefore report an entry, restart, and get a read index before that entry. The leader does not count such a follower's reports up to the
+highest conditional commit at the time of the read index. If it needs them, it appends a record without effect.
 
 An append fails in one of two ways (I4). It is *refused* if it never reached the log: the node is not
 the leader, has lost its majority, has 64 MiB or 4,096 entries in flight, or lacks the [disk reserve](#disk-faults). Its
@@ -41,6 +45,7 @@ outcome is *unknown* if the leader changed, or 10 s passed, before the acknowled
 | Three of the last 64 heartbeats to every follower were delayed by 200 ms | The leader assumes that it loses packets and hands over, at most once in 2 minutes. Heartbeats behind 256 KiB of entries do not count. |
 | A voter's node is cold, slow or stopping, its disk is almost full, or it stalled in the last 10 s | It reports itself unfit to lead, and a transfer to it is refused. A leader that cannot continue and has no fit follower hands over to any that has disk space. |
 | The controller asks for a transfer before an upgrade is finalized | The target must have followed this leader for 30 s, in which the leader's node gained no leadership, because release 0.3.0 reports itself fit while it stops or warms up. |
+| The leader's node has lost 15% of its CPU time for 20 s, and a healthy voter that leads fewer shards at most half as much for 6 s | The leader hands over to that voter. |
 | Heartbeats queue behind large entries | The leader sends keep-alives on the control connection, which also carries votes. They prevent elections for up to 10 s without a response. |
 | A running voter is 128 MiB behind | Writes queue on the leader, and proceed at 90% of that voter's speed. A voter that applies nothing for 1 s is ignored. |
 | A search replica is slow, its write buffer is full, or its columns are 50% past [their limit](memory.md) | It falls behind, and reads go to other replicas. For its columns it copies a newer checkpoint each minute, so it resumes after deletes. |
@@ -59,6 +64,7 @@ acknowledged write (I5). No leader and no clock is involved.
 | The replica is a search replica | It does not count itself, and so asks two of three voters. Under load its rounds are 3 to 9 ms apart, to spare them. |
 | Light load | Each read starts a round at once. |
 | Heavy load | Rounds are up to 3 ms apart, as the queue of searches or the round trip grows. Waiting reads share one, and groups share one message to each peer. |
+| The median answer takes over 1 ms | A voter asks all its peers at once. An answer also serves the earlier rounds that lack one from that peer. |
 | A peer fails, or is slower than four times the median answer (at least 4 ms) | The other voters are asked. |
 | The replica is behind a peer, and the leader is silent | It copies the committed entries from that peer. |
 | The replica is behind a peer and applies nothing for 40 ms, or is over 32 entries behind with several rounds open | The barrier fails, and the coordinator reads another replica. |

@@ -1,0 +1,55 @@
+# Write latency: round trips, feeds and slow leaders
+
+## Problem
+
+At full size, writes alone had a p99 of 126 ms while 77% of the cores were idle. On one machine, a write p99 of 0.2 to 18 s ended most steps of the main job.
+These are two different problems: too many steps in sequence, and a feed that was mistaken for a batch job.
+
+## Steps in sequence
+
+A write of release 0.5.0 made six hops: to the leader, the append, its response, the commit notice, the follower's report, and the reply. Before that it waited for the
+entry in flight, which made four of those hops. A bulk takes the longest such wait of its shards, so it paid close to ten hops.
+
+| Option | Outcome |
+|---|---|
+| Start small entries 5 to 10 ms apart, whatever is in flight | Built. It removes up to four hops. The number of entries is the same as on a fast network. |
+| A follower commits once it and the leader have synced the entry | Built, from feature version 6. It removes two hops, and replaces the commit notice. |
+| Send the append only after the leader's sync, so that no second message is needed | Rejected: the two syncs would run in sequence, and a leader's slow disk would stop the followers. |
+| Acknowledge at the commit, and let the barrier ask for log positions | Rejected: a read would wait for uncommitted entries during an election. |
+| Send a follower's applied position to the other follower at most every 25 ms | Rejected: it saves about 5% of a follower's packets, and weakens the detection of rollbacks. |
+| Write to sockets from the calling thread | Not built. It would remove 4 of about 24 thread wake-ups, and needs access to a socket outside its event loop. |
+
+In the simulation, with hops of 10 to 11 ms, an entry is acknowledged in 20 to 30 ms, against 40 to 52
+(`GroupReplicaTest.acknowledgesAfterOneRoundTripFromFeatureVersion6`).
+
+The leader computes the condition: it counts the follower as if it had the leader's durable entries, under the current voters, and only for entries of its own term.
+So the follower does what the leader would do on receiving its response, and Raft's argument is unchanged.
+
+### What it broke
+
+A restarted replica answers no barrier until it has applied a read index, which was past everything that it could have reported. A follower can now report an entry that its
+leader has not committed, restart, and get an earlier read index. The leader would later count the old report.
+
+Our first fix raised the read index to the highest conditional commit, and waited for its commit. That is safe, but on full disks the entry may never commit, and restarted
+replicas would then serve no reads. So the read index is unchanged, and the leader ignores that follower's reports up to the conditional commit.
+
+We also blamed that wait for a failure of `DiskSpaceScenarioTest`. Wrong: the previous commit failed 4 of 12 seeds too, because a node wrote its deletion reserve up to a second after it had joined.
+
+## A feed is not a loader
+
+A feed that sends one bulk every 20 ms passes 120 KB at about 20,000 updates a second. It then became a batch write, whose rate starts at 1,500 updates a second and falls whenever searches queue.
+
+| How to tell them apart | Outcome |
+|---|---|
+| By the cost of one request | 2,000 updates of the main job cost as much as 500 new listings. |
+| By the share of time that a request is pending | A feed with a latency of 20 ms is as busy as a loader with one connection. |
+| By delaying requests, and watching whether they accumulate | `FeedRate` does that, and the feed has missed its latency by then. |
+| Small updates only, within an allowance that is charged while searches are congested | Chosen. A re-import of whole documents never qualifies. A repricing exhausts the allowance in a fraction of a second of congestion. |
+
+The price is that a repricing slower than the allowance is not paced, and a faster one congests searches once at its start, and again after 5, 25 and 105 s.
+
+## Slow leaders
+
+A write visits its leader three times, and needs only the faster follower. On shared machines, two of three nodes lost 3 to 4 of their 8 cores to the host. Only one voter in three
+may leave service, and only as an outlier, so such nodes kept leading. `LeaderRelocator` now passes the leadership to the voter with the least loss. It waits for 20 s of evidence,
+because each transfer delays the shard's writes by an election.
