@@ -13,6 +13,10 @@ Deleting the file as soon as the disk is full would need no message, but whateve
 
 **Failed attempts.** Without the wait, the request failed before the stopped replicas had opened again. With 8 MiB, which is two blocks in the simulation, one of two seeds still failed.
 
-**Cost.** 16 MiB on each node, which a repair can no longer use, and one message to each node for a deletion. `remove_index` in an alias request does not free the file. It takes no space on a file system that compresses.
+**Repairs.** At first no repair could use the file: a disk of 200 MiB refused a copy that had fitted before. The copy of a checkpoint now borrows the space if that makes it fit, and the disk then keeps its reserve of 64 MiB.
+The emptied file records the loan. The node fills it again at 128 MiB free, or as the free space falls from 48 to 24 MiB, where writes are refused either way. So only a program that takes those 24 MiB within a second, on
+a majority of nodes with a loan, prevents a deletion again. A missing copy risks data, and that does not. Counting the file as free without emptying it would have left the new voter under its reserve.
 
-**Test.** `DiskSpaceScenarioTest.indexIsDeletedFromDisksWithoutAFreeByte`. Three real nodes on full disks answered 503 before, and now 200 within 4 s, also after a restart on those disks.
+**Cost.** 16 MiB on each node, which a move cannot use, and one message to each node for a deletion. `remove_index` in an alias request does not free the file. It takes no space on a file system that compresses.
+
+**Test.** `DiskSpaceScenarioTest.indexIsDeletedFromDisksWithoutAFreeByte`, `DeletionReserveTest`, `FileTransferTest.onlyTheCopyOfACheckpointBorrowsSpace`. Three real nodes on full disks answered 503 before, and now 200 within 4 s, also after a restart on those disks.

@@ -321,7 +321,7 @@ public final class DataDirectory {
     }
   }
 
-  DeletionReserve getDeletionReserve() {
+  public DeletionReserve getDeletionReserve() {
     return deletionReserve;
   }
 

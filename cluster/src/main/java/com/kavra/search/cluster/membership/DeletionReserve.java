@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.cluster.NodeEnvironment;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.replication.files.FileTransfer;
+import com.kavra.search.replication.files.SpaceLender;
 import com.kavra.search.transport.MessageType;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,15 +16,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A file that keeps the disk space for the votes and log entries of an index deletion. It is
  * deleted only when a client requests one, so that whatever fills the disk cannot take the space
- * first. Thread-safe.
+ * first. A replica's repair may borrow the space, which leaves an empty file. Thread-safe.
  */
-public final class DeletionReserve {
+public final class DeletionReserve implements SpaceLender {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeletionReserve.class);
 
   private static final MessageType<Boolean, Boolean> RELEASE =
@@ -39,6 +42,8 @@ public final class DeletionReserve {
 
   /** Zero until {@link #enable}. */
   private volatile long diskReserveBytes;
+
+  private volatile LongSupplier incomingBytes = () -> 0;
 
   DeletionReserve(Path path) {
     this.path = path;
@@ -80,12 +85,39 @@ public final class DeletionReserve {
     }
   }
 
-  /** Writes the file if it is missing, and {@code freeBytes} is twice the disk reserve. Blocks. */
-  synchronized void allocateIfMissing(long freeBytes) throws IOException {
+  /** Lets the copies of checkpoints that {@code transfer} runs borrow the space. */
+  public void offerSpace(FileTransfer transfer) {
+    incomingBytes = transfer::getIncomingBytes;
+    transfer.setSpaceLender(this);
+  }
+
+  /** Lends only if the disk keeps its reserve, from which {@link #allocateIfMissing} is repaid. */
+  @Override
+  public boolean tryLendSpace(long missingBytes, long freeBytesAfterCopy) throws IOException {
+    long sizeBytes = Files.exists(path) ? Files.size(path) : 0;
+    if (missingBytes > sizeBytes || freeBytesAfterCopy + sizeBytes < diskReserveBytes) {
+      return false;
+    }
+    Files.write(path, new byte[0]);
+    LOGGER.info("Emptied {}, because the copy of a replica needs its disk space", path);
+    return true;
+  }
+
+  /**
+   * Writes the file if it is missing or empty, and the running copies leave twice the disk reserve
+   * of {@code freeBytes}. Takes lent space back sooner, once the disk has lost that much of its
+   * reserve, and so refuses writes either way. Blocks.
+   */
+  void allocateIfMissing(long freeBytes) throws IOException {
     long sizeBytes = diskReserveBytes / DISK_RESERVE_DIVISOR;
-    if (sizeBytes == 0
-        || freeBytes < 2 * diskReserveBytes
-        || (Files.exists(path) && Files.size(path) >= sizeBytes)) {
+    boolean exists = Files.exists(path);
+    if (sizeBytes == 0 || (exists && Files.size(path) >= sizeBytes)) {
+      return;
+    }
+    long spareBytes = freeBytes - incomingBytes.getAsLong();
+    boolean isLoanDue =
+        exists && spareBytes >= 3 * sizeBytes / 2 && spareBytes <= diskReserveBytes - sizeBytes;
+    if (spareBytes < 2 * diskReserveBytes && !isLoanDue) {
       return;
     }
     byte[] block = new byte[BLOCK_BYTES];
@@ -100,6 +132,7 @@ public final class DeletionReserve {
     try {
       boolean isReleased =
           Files.exists(path)
+              && Files.size(path) > 0
               && Files.getFileStore(path).getUsableSpace() < diskReserveBytes / DISK_RESERVE_DIVISOR
               && Files.deleteIfExists(path);
       if (isReleased) {

@@ -176,6 +176,7 @@ public final class ClusterNode {
     resources
         .engineFactory()
         .setIncomingBytesSupplier(replication.getFileTransfer()::getIncomingBytes);
+    directory.getDeletionReserve().offerSpace(replication.getFileTransfer());
     MoveService.start(
         shardService,
         shardClient,

@@ -37,6 +37,7 @@ final class DownloadDirectory {
   private final RelayedFiles relayedFiles;
   private final SpaceReservations reservations;
   private final LongUnaryOperator minFreeBytes;
+  private final SpaceLender lender;
   private final Map<String, Long> initialSizesByFileName = new ConcurrentHashMap<>();
   private final Map<String, Long> sizesByFileName = new ConcurrentHashMap<>();
   private final Queue<FileRange> cachedIntervalEnds = new ConcurrentLinkedQueue<>();
@@ -45,7 +46,9 @@ final class DownloadDirectory {
       Path directory,
       RelayedFiles relayedFiles,
       SpaceReservations reservations,
-      LongUnaryOperator minFreeBytes) {
+      LongUnaryOperator minFreeBytes,
+      SpaceLender lender) {
+    this.lender = lender;
     this.directory = directory.toAbsolutePath().normalize();
     this.relayedFiles = relayedFiles;
     this.reservations = reservations;
@@ -79,7 +82,7 @@ final class DownloadDirectory {
           Files.delete(path);
         }
       }
-      reservations.reserveSpace(this, directory, missingBytes, minFreeBytes);
+      reservations.reserveSpace(this, directory, missingBytes, minFreeBytes, lender);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -52,6 +52,7 @@ public final class FileTransfer {
   private final SpaceReservations reservations = new SpaceReservations();
   private final SharedSets sharedSets = new SharedSets();
   private final Map<DownloadKey, RelayedFiles> relayedDownloads = new ConcurrentHashMap<>();
+  private volatile SpaceLender lender = SpaceLender.NONE;
 
   /**
    * {@code bytesPerSecond} limits all downloads of this node together. {@code diskReserveBytes} is
@@ -84,6 +85,11 @@ public final class FileTransfer {
     return reservations.getRemainingBytes();
   }
 
+  /** Sets who is asked if the disk lacks the space for a {@link #download}. */
+  public void setSpaceLender(SpaceLender newLender) {
+    lender = newLender;
+  }
+
   /** Divides the rate limit between {@code nodeCount} downloading nodes that share a disk. */
   public void shareRateLimit(int nodeCount) {
     rateLimiter.setRateDivisor(Math.max(1, nodeCount));
@@ -113,7 +119,7 @@ public final class FileTransfer {
    * name}. Existing files are modified in place, and files outside the set are deleted.
    */
   public FileDownload download(NodeId source, String name, Path directory) {
-    return startDownload(source, name, directory, /* minFreeBytes= */ _ -> 0);
+    return startDownload(source, name, directory, /* minFreeBytes= */ _ -> 0, lender);
   }
 
   /**
@@ -136,12 +142,16 @@ public final class FileTransfer {
         sizeBytes ->
             reservedBytes.getAsLong()
                 + writeLimitBytes
-                + Math.max(
-                    diskReserveBytes / 2 - (isLocal ? sizeBytes : 0), diskReserveBytes / 32));
+                + Math.max(diskReserveBytes / 2 - (isLocal ? sizeBytes : 0), diskReserveBytes / 32),
+        SpaceLender.NONE);
   }
 
   private FileDownload startDownload(
-      NodeId source, String name, Path directory, LongUnaryOperator minFreeBytes) {
+      NodeId source,
+      String name,
+      Path directory,
+      LongUnaryOperator minFreeBytes,
+      SpaceLender downloadLender) {
     DownloadKey key = new DownloadKey(source, name);
     RelayedFiles relayedFiles = new RelayedFiles(timerExecutor, fileExecutor);
     relayedDownloads.put(key, relayedFiles);
@@ -154,7 +164,8 @@ public final class FileTransfer {
             fileExecutor,
             rateLimiter,
             new ChunkSource(transport, timerExecutor, source, name, sourceRequests),
-            new DownloadDirectory(directory, relayedFiles, reservations, minFreeBytes));
+            new DownloadDirectory(
+                directory, relayedFiles, reservations, minFreeBytes, downloadLender));
     download.start();
     return download;
   }

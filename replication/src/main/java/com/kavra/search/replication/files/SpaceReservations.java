@@ -19,17 +19,22 @@ final class SpaceReservations {
    * InsufficientSpaceException}. The logs grow during a copy, so it must leave a tenth of its size,
    * and the disk reserve. A smaller copy leaves only its own size, so that a disk without the
    * reserve can still be repaired. Any copy that adds bytes leaves the {@code minFreeBytes} of its
-   * size.
+   * size. {@code lender} is asked for what is missing.
    */
   synchronized void reserveSpace(
-      DownloadDirectory copy, Path directory, long sizeBytes, LongUnaryOperator minFreeBytes)
+      DownloadDirectory copy,
+      Path directory,
+      long sizeBytes,
+      LongUnaryOperator minFreeBytes,
+      SpaceLender lender)
       throws IOException {
     long marginBytes = Math.max(sizeBytes / 10, Math.min(sizeBytes, DISK_RESERVE_BYTES));
     long requiredBytes =
         sizeBytes == 0 ? 0 : sizeBytes + Math.max(marginBytes, minFreeBytes.applyAsLong(sizeBytes));
     long reservedBytes = getRemainingBytes();
     long freeBytes = Math.max(0, Files.getFileStore(directory).getUsableSpace() - reservedBytes);
-    if (requiredBytes > freeBytes) {
+    if (requiredBytes > freeBytes
+        && !lender.tryLendSpace(requiredBytes - freeBytes, freeBytes - sizeBytes)) {
       throw new InsufficientSpaceException(directory, requiredBytes, freeBytes);
     }
     remainingBytesByCopy.put(copy, sizeBytes);

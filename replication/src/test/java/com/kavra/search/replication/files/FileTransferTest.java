@@ -189,6 +189,24 @@ final class FileTransferTest {
     assertThat(download.getCopiedBytes()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheCopyOfACheckpointBorrowsSpace(boolean isCheckpoint) {
+    Path directory =
+        new SimulatedMachine(simulator, network, "small", LARGE_FILE_BYTES * 3L / 2)
+            .getDataDirectory();
+    target.setSpaceLender((missingBytes, _) -> missingBytes < LARGE_FILE_BYTES);
+
+    FileDownload download =
+        isCheckpoint
+            ? target.download(SOURCE, "set", directory)
+            : target.downloadLeavingReserve(
+                SOURCE, "set", directory, /* unflushedBytes= */ 0, /* reservedBytes= */ () -> 0);
+    simulator.waitUntil(download.getCompletion()::isDone);
+
+    assertThat(download.getCompletion().isCompletedExceptionally()).isNotEqualTo(isCheckpoint);
+  }
+
   @Test
   void refusesTheSecondOfTwoCopiesThatFitOnlySingly() {
     Path directory =
