@@ -21,8 +21,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Generates the open-loop traffic of one other node, on that node's own connections. Like a busy
- * node, it sends once a millisecond. Confined to the I/O thread of its transport, except for {@link
+ * Generates the open-loop traffic of one other node, on that node's own connections. It sends at
+ * most once a millisecond. Confined to the I/O thread of its transport, except for {@link
  * #startTraffic}.
  */
 final class Coordinator {
@@ -89,6 +89,7 @@ final class Coordinator {
     for (Runnable step = pendingSteps.poll(); step != null; step = pendingSteps.poll()) {
       step.run();
     }
+    searches.sendDueFrames();
   }
 
   private static void sendDueRequests(

@@ -7,9 +7,8 @@ import com.kavra.search.benchmark.check.Check;
 import com.kavra.search.benchmark.check.Probe;
 import com.kavra.search.benchmark.check.ResponseChecker;
 import com.kavra.search.benchmark.workload.Search;
+import com.kavra.search.cluster.search.protocol.ItemOutcome;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
-import com.kavra.search.cluster.search.protocol.ReadRequest;
-import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ReadTiming;
 import com.kavra.search.cluster.search.query.PartialResult;
 import com.kavra.search.cluster.search.query.QueryLimits;
@@ -22,13 +21,10 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.TermsSelection;
-import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -37,12 +33,13 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Sends the messages that one coordinator sends to one of an index's shards for a search. Ids are
  * hashed, so each rank of the merged page is this shard's with equal probability; drawing those
- * ranks decides whether the result is extended, and how many hits are fetched. Only a query of a
- * replica that is behind is retried. Confined to the I/O thread of its transport.
+ * ranks decides whether the result is extended, and how many hits are fetched. Every guess of the
+ * statistics is taken to be right. Confined to the I/O thread of its transport.
  */
 final class SubRequestSender {
   private static final Duration LEASE = Duration.ofSeconds(2);
@@ -56,8 +53,7 @@ final class SubRequestSender {
   private final Executor executor;
   private final SplittableRandom random;
   private final ReplyChecker checker;
-  private List<Long> releasedIds = new ArrayList<>();
-  private long nextRequestId;
+  private final FrameSender frames;
 
   /** {@code executor} runs the steps that send a message, on the transport's thread. */
   SubRequestSender(TrafficContext context, Transport transport, Executor executor, long seed) {
@@ -68,7 +64,11 @@ final class SubRequestSender {
     random = new SplittableRandom(seed);
     checker =
         new ReplyChecker(new ResponseChecker(context.state().getListings(), context.checks()));
-    nextRequestId = random.nextLong();
+    frames = new FrameSender(shard, transport, context.getCorpus().shareCount(), random.nextLong());
+  }
+
+  void sendDueFrames() {
+    frames.sendDueFrames();
   }
 
   void sendSearch(Search search, long arrivalNanos) {
@@ -110,7 +110,7 @@ final class SubRequestSender {
 
   /** A query and its follow-ups. */
   private final class Exchange {
-    private final long deadlineNanos = System.nanoTime() + ReadMessages.DEFAULT_TIMEOUT.toNanos();
+
     private final byte[] json;
     private final int rankCount;
     private long requestId;
@@ -124,25 +124,18 @@ final class SubRequestSender {
     void start(
         Consumer<ReadTiming> queryListener,
         BiConsumer<QueryResult, List<FetchedDocument>> pageListener) {
-      CompletableFuture<SearchedIndex> compilation = shard.compileSearch(json);
-      compilation
-          .thenComposeAsync(this::sendUntilCaughtUp, executor)
-          .thenCompose(
-              response -> {
-                QueryReply reply = response.body();
-                if (reply == null || !response.isComplete()) {
-                  throw new KavraException(
-                      ErrorType.UNAVAILABLE, response.status() + " " + response.covers());
-                }
-                queryListener.accept(response.timing());
-                return completePage(reply, pageListener)
-                    .whenComplete(
-                        (_, _) -> {
-                          if (response.pinned()) {
-                            releasedIds.add(requestId);
-                          }
-                        });
-              })
+      shard
+          .compileSearch(json)
+          .thenComposeAsync(
+              index ->
+                  frames.addItem(
+                      createQuery(index),
+                      itemReply -> {
+                        requestId = itemReply.requestId();
+                        return awaitReply(itemReply.outcome(), queryListener)
+                            .thenCompose(reply -> completePage(reply, pageListener));
+                      }),
+              executor)
           .exceptionally(
               failure -> {
                 context.recorder().recordFailure("search", failure);
@@ -150,54 +143,42 @@ final class SubRequestSender {
               });
     }
 
-    /** The replica's read barrier spaces the attempts. */
-    private CompletableFuture<ReadResponse<QueryReply>> sendUntilCaughtUp(SearchedIndex index) {
-      requestId = nextRequestId++;
-      return sendQuery(index)
-          .thenCompose(
-              response ->
-                  response.status() == ReadResponse.Status.ANSWERED
-                          && !response.isComplete()
-                          && System.nanoTime() - deadlineNanos < 0
-                      ? completedFuture(index).thenComposeAsync(this::sendUntilCaughtUp, executor)
-                      : completedFuture(response));
+    private CompletableFuture<QueryReply> awaitReply(
+        ItemOutcome<QueryReply> outcome, Consumer<ReadTiming> queryListener) {
+      return switch (outcome) {
+        case ItemOutcome.Answered<QueryReply> answered -> {
+          queryListener.accept(answered.timing());
+          yield completedFuture(answered.body());
+        }
+        case ItemOutcome.Deferred<QueryReply> deferred ->
+            sendFollowUp(deferred.executionId(), QueryMessages.DEFERRED_ITEM, true)
+                .whenComplete((_, _) -> queryListener.accept(ReadTiming.NONE));
+        case ItemOutcome.Failed<QueryReply> failed ->
+            CompletableFuture.failedFuture(failed.failure());
+      };
     }
 
-    private CompletableFuture<ReadResponse<QueryReply>> sendQuery(SearchedIndex index) {
-      QueryRequest query =
-          new QueryRequest(
-              json,
-              /* nowMillis= */ 0,
-              index.compiled().getFallbackFields(),
-              index.statistics().values(),
-              index.isExpensive() ? SearchClass.EXPENSIVE : SearchClass.SIMPLE,
-              index.computeCostClass(),
-              new QueryLimits(
-                  index.documentCount(),
-                  null,
-                  TermsSelection.computeBucketLimit(context.getCorpus().shareCount()),
-                  QueryLimits.FetchMode.NONE,
-                  null),
-              LEASE.toMillis(),
-              index.compiled(),
-              () -> Optional.ofNullable(CompactSearch.encodeSearch(index.compiled())));
-      ReadRequest<QueryRequest> request =
-          new ReadRequest<>(
-              requestId,
-              /* searchId= */ requestId,
-              shard.getIndex().id(),
-              shard.getIndex().schema().epoch(),
-              /* toleratesNextEpoch= */ false,
-              index.plan().newestGeneration(),
-              ReadMessages.DEFAULT_TIMEOUT.toMillis(),
-              /* toleratesQueueing= */ false,
-              /* isLaterRound= */ false,
-              List.of(shard.getTarget()),
-              releasedIds,
-              query);
-      releasedIds = new ArrayList<>();
-      return transport.send(
-          shard.getNode().id(), QueryMessages.QUERY, request, ReadMessages.DEFAULT_TIMEOUT);
+    private QueryRequest createQuery(SearchedIndex index) {
+      QueryLimits limits =
+          new QueryLimits(
+              index.documentCount(),
+              null,
+              TermsSelection.computeBucketLimit(context.getCorpus().shareCount()),
+              QueryLimits.FetchMode.CANDIDATES,
+              null);
+      Optional<byte[]> compactSearch =
+          Optional.ofNullable(CompactSearch.encodeSearch(index.compiled()));
+      return new QueryRequest(
+          json,
+          System.currentTimeMillis(),
+          index.compiled().getFallbackFields(),
+          index.statistics().values(),
+          index.isExpensive() ? SearchClass.EXPENSIVE : SearchClass.SIMPLE,
+          index.computeCostClass(),
+          index.isGuessed() ? limits.withCounts() : limits,
+          LEASE.toMillis(),
+          index.compiled(),
+          () -> compactSearch);
     }
 
     private CompletableFuture<Void> completePage(
@@ -207,7 +188,7 @@ final class SubRequestSender {
       CompletableFuture<PartialResult> extension =
           mayLackHits
               ? sendFollowUp(
-                  reply,
+                  reply.executionId(),
                   QueryMessages.EXTEND,
                   new QueryMessages.Extension(/* needsHits= */ true, null, /* needsCount= */ false))
               : completedFuture(first);
@@ -222,14 +203,18 @@ final class SubRequestSender {
     private CompletableFuture<List<FetchedDocument>> fetchDocuments(
         QueryReply reply, List<RankedHit> hits) {
       List<RankedHit> page = hits.subList(0, Math.min(rankCount, hits.size()));
-      return page.isEmpty()
-          ? completedFuture(List.of())
-          : sendFollowUp(reply, QueryMessages.FETCH, page);
+      List<FetchedDocument> documents = reply.documents();
+      if (page.size() <= documents.size()) {
+        return completedFuture(documents.subList(0, page.size()));
+      }
+      return sendFollowUp(
+              reply.executionId(), QueryMessages.FETCH, page.subList(documents.size(), page.size()))
+          .thenApply(fetched -> Stream.concat(documents.stream(), fetched.stream()).toList());
     }
 
     private <B, R> CompletableFuture<R> sendFollowUp(
-        QueryReply reply, MessageType<QueryMessages.FollowUp<B>, R> type, B body) {
-      return completedFuture(new QueryMessages.FollowUp<>(requestId, reply.executionId(), body))
+        long executionId, MessageType<QueryMessages.FollowUp<B>, R> type, B body) {
+      return completedFuture(new QueryMessages.FollowUp<>(requestId, executionId, body))
           .thenComposeAsync(
               message ->
                   transport.send(shard.getNode().id(), type, message, ReadMessages.DEFAULT_TIMEOUT),

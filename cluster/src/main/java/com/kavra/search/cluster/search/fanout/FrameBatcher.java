@@ -85,6 +85,11 @@ public final class FrameBatcher<Q, R> {
     return member.getResult();
   }
 
+  /** Returns the shortest time between two frames of a busy index, unless they are full. */
+  public static long computeMinTickNanos(int shardCount) {
+    return Math.min(MAX_TICK_NANOS, MIN_TICK_NANOS_PER_SHARD * shardCount);
+  }
+
   /** Forgets the indices that have been deleted. */
   public void retainIndices(ClusterMap map) {
     queues.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
@@ -165,8 +170,7 @@ public final class FrameBatcher<Q, R> {
           return;
         }
         long nowNanos = executor.getMonotonicNanos();
-        long remainingNanos =
-            lastSendNanos + MIN_TICK_NANOS_PER_SHARD * plan.routes().size() - nowNanos;
+        long remainingNanos = lastSendNanos + computeMinTickNanos(plan.routes().size()) - nowNanos;
         action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
       }
       action.run();

@@ -349,7 +349,10 @@ final class NodeSearch {
         ShardLimits.computeHitLimit(search.from() + search.size(), computeShare(read.getViews()));
     int candidateCount =
         Math.min(
-            PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()), hitLimit);
+            PartialResult.countHitsUpTo(search, hits, request.limits().fetchThreshold()),
+            // The page rarely reaches the last hit of a share, or else the result must be extended
+            // anyway.
+            hitLimit < search.from() + search.size() ? hitLimit - 1 : hitLimit);
     // Most candidates miss the page, and reading one from the disk costs more than a fetch message.
     int cachedCount = 0;
     while (cachedCount < candidateCount && isHitCached(hits.get(cachedCount))) {

@@ -138,7 +138,7 @@ public record QueryRequest(
   }
 
   /** See {@link SearchShape}. Needs the JSON. */
-  int computeShape() {
+  public int computeShape() {
     return SearchShape.computeShape(json, costClass, statistics.length);
   }
 }
