@@ -31,12 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface ControllerRequest {
-  /** Throws a 400 if a controller of {@code version} could not decode all of this request. */
+  /** Throws a 400 if this request needs a later feature version than {@code version}. */
   default void checkSupportedBy(FeatureVersion version) {
     switch (this) {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
-      case PutTemplate put -> put.template().checkSupportedBy(version);
-      case DeleteTemplates _ -> version.checkSupports(FeatureVersion.V4, "a template");
+
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
       case AddDynamicFields add -> add.extended().checkSupported(version);
@@ -49,26 +48,12 @@ sealed interface ControllerRequest {
           checkDefinition(index.definition(), version);
         }
       }
-      case UpdateAliases update
-          when update.actions().stream()
-              .anyMatch(action -> action.options() != null || action.mustExist() != null) -> {
-        version.checkSupports(
-            FeatureVersion.V4, "an alias action with [filter], [is_write_index] or [must_exist]");
-        for (var action : update.actions()) {
-          if (action.options() != null) {
-            action.options().checkSupportedBy(version);
-          }
-        }
-      }
       default -> {}
     }
   }
 
   private static void checkDefinition(IndexMetadata index, FeatureVersion version) {
-    if (!index.aliasOptions().isEmpty()) {
-      version.checkSupports(FeatureVersion.V4, "an alias with [filter] or [is_write_index]");
-    }
-    index.aliasOptions().values().forEach(options -> options.checkSupportedBy(version));
+
     index.settings().checkSupportedBy(version);
     index.schema().mapping().checkSupported(version);
   }

@@ -115,9 +115,7 @@ record DivergenceGuard(ControllerContext context) {
     Job job = map.findJob(jobId);
     return job != null && isCancellable(job)
         ? JobPlanner.planCancellation(
-            map,
-            new JobChange.Cancel(
-                jobId, CancellationCause.DIFFERING_COPIES.toStoredForm(map.getFeatureVersion())))
+            map, new JobChange.Cancel(jobId, CancellationCause.DIFFERING_COPIES))
         : List.of();
   }
 

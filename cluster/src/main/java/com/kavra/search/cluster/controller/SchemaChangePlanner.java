@@ -4,7 +4,6 @@ import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.cluster.metadata.DefinitionLimits;
 import com.kavra.search.cluster.planner.LayoutPlanner;
 import com.kavra.search.cluster.planner.VoterPlanner;
-import com.kavra.search.engine.analysis.ComponentVersions;
 import com.kavra.search.engine.analysis.IndexAnalyzers;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
@@ -543,7 +542,6 @@ final class SchemaChangePlanner {
   }
 
   private void putIndex(IndexMetadata index) {
-    ComponentVersions.checkSupported(index.schema(), map.getFeatureVersion());
     updatedIndices.put(index.id(), index);
     affectedNames.add(index.name());
   }

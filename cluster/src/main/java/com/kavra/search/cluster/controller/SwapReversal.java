@@ -113,7 +113,7 @@ record SwapReversal(ControllerContext context) {
         new MapChange.PutJobState(
             job.id(),
             job.state()
-                .withCancellation(CancellationCause.RECOVERY.toStoredForm(map.getFeatureVersion()))
+                .withCancellation(CancellationCause.RECOVERY)
                 .withCutover(JobState.Cutover.NOT_STARTED)));
   }
 

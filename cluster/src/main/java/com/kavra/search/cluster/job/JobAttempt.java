@@ -7,7 +7,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.job.CancellationCause;
 import com.kavra.search.model.job.ChangePosition;
@@ -213,8 +212,7 @@ final class JobAttempt {
 
   /** Completes once this node's map has the cancellation. */
   CompletableFuture<Void> cancelJob(CancellationCause cause) {
-    FeatureVersion version = context.mapSource().getMap().getFeatureVersion();
-    JobChange change = new JobChange.Cancel(job.id(), cause.toStoredForm(version));
+    JobChange change = new JobChange.Cancel(job.id(), cause);
     return callWithRetries(() -> context.admin().changeJob(change));
   }
 

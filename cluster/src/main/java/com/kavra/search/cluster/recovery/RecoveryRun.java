@@ -242,10 +242,7 @@ final class RecoveryRun {
   /** The controller refuses to cancel a job that has ended or has published its swap. */
   private CompletableFuture<Void> cancelJob(Job job) {
     return admin
-        .changeJob(
-            new JobChange.Cancel(
-                job.id(),
-                CancellationCause.RECOVERY.toStoredForm(mapSource.getMap().getFeatureVersion())))
+        .changeJob(new JobChange.Cancel(job.id(), CancellationCause.RECOVERY))
         .thenRun(
             () ->
                 LOGGER.warn(

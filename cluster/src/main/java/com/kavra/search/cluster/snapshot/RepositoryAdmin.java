@@ -4,7 +4,6 @@ import com.kavra.search.cluster.ClusterAdmin;
 import com.kavra.search.cluster.snapshot.repository.Repository;
 import com.kavra.search.cluster.snapshot.repository.RepositoryFactory;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.RepositoryInfo;
@@ -54,13 +53,7 @@ public final class RepositoryAdmin {
     return context
         .mapSource()
         .confirmLatestMap()
-        .thenCompose(
-            map -> {
-              if (info.getType() == RepositoryType.S3) {
-                map.getFeatureVersion().checkSupports(FeatureVersion.V4, "repository type [s3]");
-              }
-              return verifyRepository(info);
-            })
+        .thenCompose(_ -> verifyRepository(info))
         .thenCompose(_ -> admin.putRepository(info));
   }
 

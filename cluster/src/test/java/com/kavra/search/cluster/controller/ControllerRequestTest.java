@@ -2,12 +2,9 @@ package com.kavra.search.cluster.controller;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.kavra.search.cluster.AliasAction;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
-import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.cluster.IndexMetadata;
-import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
@@ -17,28 +14,17 @@ import com.kavra.search.model.mapping.MappingUpdate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ControllerRequestTest {
-  static List<ControllerRequest> listVersion4Requests() {
-    var options = new AliasOptions(null, true);
+  @Test
+  void snapshotOfALaterVersionIsRefusedBeforeFinalization() {
     IndexMetadata index =
         IndexMetadata.create(new IndexId(1), "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
-    return List.of(
-        createRestore(index.withFeatureVersion(FeatureVersion.V4)),
-        new ControllerRequest.DeleteTemplates(IndexTemplate.Kind.LEGACY, "*"),
-        new ControllerRequest.CreateIndex(
-            index.withAliasOptions(Map.of("live", options)), List.of("live"), 0),
-        new ControllerRequest.UpdateAliases(
-            List.of(new AliasAction(AliasAction.Type.ADD, "listings", "live", options, null))),
-        new ControllerRequest.UpdateAliases(
-            List.of(new AliasAction(AliasAction.Type.REMOVE, "listings", "live", null, false))),
-        new ControllerRequest.UpdateSettings(
-            "listings",
-            IndexSettings.parse(
-                Json.MAPPER.createObjectNode().put("highlight.escape_html", false))));
+
+    assertNeedsVersion4(createRestore(index.withFeatureVersion(FeatureVersion.V4)));
   }
 
   @ParameterizedTest
@@ -59,17 +45,14 @@ final class ControllerRequestTest {
                 update.mapping())
             .withFeatureVersion(FeatureVersion.V4);
 
-    requestIsRefusedBeforeFinalization(new ControllerRequest.PutMapping("listings", update));
-    requestIsRefusedBeforeFinalization(new ControllerRequest.CreateIndex(index, List.of(), 0));
-    requestIsRefusedBeforeFinalization(createRestore(index));
-    requestIsRefusedBeforeFinalization(new ControllerRequest.AutoCreateIndex(index, List.of(), 0));
-    requestIsRefusedBeforeFinalization(
-        new ControllerRequest.AddDynamicFields(index.id(), 1, update.mapping()));
+    assertNeedsVersion4(new ControllerRequest.PutMapping("listings", update));
+    assertNeedsVersion4(new ControllerRequest.CreateIndex(index, List.of(), 0));
+    assertNeedsVersion4(createRestore(index));
+    assertNeedsVersion4(new ControllerRequest.AutoCreateIndex(index, List.of(), 0));
+    assertNeedsVersion4(new ControllerRequest.AddDynamicFields(index.id(), 1, update.mapping()));
   }
 
-  @ParameterizedTest
-  @MethodSource("listVersion4Requests")
-  void requestIsRefusedBeforeFinalization(ControllerRequest request) {
+  private static void assertNeedsVersion4(ControllerRequest request) {
     request.checkSupportedBy(FeatureVersion.V4);
     assertThatThrownBy(() -> request.checkSupportedBy(FeatureVersion.V3))
         .hasMessageContaining("needs feature version 4");

@@ -12,7 +12,7 @@ import org.apache.lucene.util.BytesRef;
  * Consecutive terms of one field in their stored form, on the heap. Only the offsets of their
  * postings are missing, which {@link #writeTo} inserts. Not thread-safe.
  */
-final class EncodedTerms {
+public final class EncodedTerms {
   private static final int INLINE = -1;
 
   /**
@@ -30,7 +30,7 @@ final class EncodedTerms {
   private final StoredPostings.Writer postingsWriter;
   private int maxLaterPositionCount;
 
-  EncodedTerms(OutputField field) {
+  public EncodedTerms(OutputField field) {
     this.field = field;
     this.postingsWriter = new StoredPostings.Writer(field.layout(), postings);
   }
@@ -39,7 +39,7 @@ final class EncodedTerms {
     return maxLaterPositionCount;
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return records.getLength() + postings.getOffset() >= CheckedOutput.BUFFER_BYTES;
   }
 
@@ -47,7 +47,7 @@ final class EncodedTerms {
    * Adds the next term in byte order. {@code buffer} has documents, in ascending order, and may be
    * overwritten.
    */
-  void addTerm(BytesRef term, PostingsBuffer buffer) {
+  public void addTerm(BytesRef term, PostingsBuffer buffer) {
     int hash = TermDictionary.computeHash(term, field.hashSeed());
     records.writeBytes(term);
     if (InlinePostings.canStore(buffer)) {

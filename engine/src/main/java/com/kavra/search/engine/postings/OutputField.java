@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param documentCount the documents that have the field
  * @param hashSeed see {@link TermDictionary.Description}
  */
-record OutputField(
+public record OutputField(
     int ordinal,
     char[] storedLengths,
     int lengthsStart,
@@ -21,7 +21,7 @@ record OutputField(
     Bm25 bm25,
     int hashSeed) {
   /** Describes a field of a segment of {@code maxDocument} documents and tombstones. */
-  static OutputField create(
+  public static OutputField create(
       int ordinal, boolean hasPositions, char[] storedLengths, int lengthsStart, int maxDocument) {
     int documentCount = 0;
     long storedLengthSum = 0;

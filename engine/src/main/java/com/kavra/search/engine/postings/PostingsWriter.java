@@ -69,7 +69,7 @@ public final class PostingsWriter implements Closeable {
   }
 
   /** Starts a field that at least one document has. */
-  void startField(OutputField field) throws IOException {
+  public void startField(OutputField field) throws IOException {
     maxLaterPositionCount = 0;
     openField =
         new OpenField(
@@ -78,12 +78,12 @@ public final class PostingsWriter implements Closeable {
   }
 
   /** Adds the next terms in byte order. */
-  void addTerms(EncodedTerms encoded) throws IOException {
+  public void addTerms(EncodedTerms encoded) throws IOException {
     maxLaterPositionCount = Math.max(maxLaterPositionCount, encoded.getMaxLaterPositionCount());
     encoded.writeTo(requireNonNull(openField).dictionary, postings);
   }
 
-  void finishField() throws IOException {
+  public void finishField() throws IOException {
     OpenField finished = requireNonNull(openField);
     openField = null;
     descriptions.add(

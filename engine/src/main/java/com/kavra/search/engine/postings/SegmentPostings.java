@@ -24,9 +24,9 @@ public final class SegmentPostings implements Closeable {
   public static final List<String> EXTENSIONS =
       List.of(SegmentPostings.TERMS_EXTENSION, SegmentPostings.POSTINGS_EXTENSION);
 
-  static final String TERMS_EXTENSION = "terms";
-  static final String POSTINGS_EXTENSION = "postings";
-  static final FileFormat TERMS_FORMAT = new FileFormat("KavraTerms", 1, 2);
+  public static final String TERMS_EXTENSION = "terms";
+  public static final String POSTINGS_EXTENSION = "postings";
+  public static final FileFormat TERMS_FORMAT = new FileFormat("KavraTerms", 1, 2);
   static final FileFormat POSTINGS_FORMAT = new FileFormat("KavraPostings", 1, 2);
 
   private final Arena arena;
@@ -60,11 +60,11 @@ public final class SegmentPostings implements Closeable {
             .sum();
   }
 
-  /** Maps the files under {@code baseName}, after rewriting them if they have an old version. */
+  /** Maps the files under {@code baseName}. */
   @SuppressWarnings("MustBeClosedChecker") // The result owns the arena.
   public static SegmentPostings open(
       FSDirectory directory, String baseName, DamageRecorder damageRecorder) throws IOException {
-    PostingsUpgrader.upgradeFiles(directory, baseName);
+
     Arena arena = Arena.ofShared();
     try {
       return new SegmentPostings(

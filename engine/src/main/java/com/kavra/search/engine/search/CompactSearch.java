@@ -93,8 +93,7 @@ public final class CompactSearch {
         /* innerHits= */ List.of(),
         HitFields.DEFAULT,
         /* namedQueries= */ List.of(),
-        /* isDerived= */ false,
-        /* version5Syntax= */ null);
+        /* isDerived= */ false);
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

@@ -56,9 +56,6 @@ public final class CompiledSearch {
       WeightTable weights,
       @Nullable QueryPlan compiledQuery) {
     request.checkWindow(schema.maxResultWindow());
-    if (request.version5Syntax() != null) {
-      schema.featureVersion().checkSupports(FeatureVersion.V5, request.version5Syntax());
-    }
     this.request = request;
     this.indexId = indexId;
     this.fallbackFields = fallbackFields;
@@ -79,9 +76,6 @@ public final class CompiledSearch {
         sort.columns().getFirst() instanceof NumericSortColumn column
             ? query.findRequiredRange(column.getFieldName())
             : null;
-    request
-        .aggregations()
-        .forEach(aggregation -> aggregation.checkSupported(schema.featureVersion()));
     aggregations =
         AggregationPlan.compileAll(request, indexId, schema.mapping(), fallbackFields, compiler);
     contents = HitContent.compileAll(request, schema, query);

@@ -8,7 +8,6 @@ import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.mapping.NestedLevels;
@@ -93,7 +92,6 @@ record HitContent(
   /** Fields without {@code store} are ignored, as in OpenSearch. No hit can show the others. */
   private static void checkStoredFields(List<String> patterns, IndexSchema schema) {
     for (String pattern : patterns) {
-      schema.featureVersion().checkSupports(FeatureVersion.V4, "a name in [stored_fields]");
       for (FieldMapping field : FieldPatterns.listFields(schema.mapping(), pattern)) {
         if (field.isStored()) {
           throw ErrorType.ILLEGAL_ARGUMENT.createException(

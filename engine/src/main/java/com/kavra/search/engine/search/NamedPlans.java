@@ -8,7 +8,6 @@ import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.result.FetchedDocument;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.scheduler.CurrentTask;
@@ -46,7 +45,6 @@ record NamedPlans(Map<String, QueryPlan> plansByName) {
     if (queries.isEmpty()) {
       return NONE;
     }
-    compiler.getFeatureVersion().checkSupports(FeatureVersion.V4, "[_name] in a query");
     Map<String, QueryPlan> plans = new LinkedHashMap<>();
     for (NamedQuery named : queries) {
       if (named.level().equals(compiler.getLevel())

@@ -8,20 +8,20 @@ import org.apache.lucene.store.DataOutput;
  * An array of longs in a mapped file, from {@code offset} on. Each is followed by a 32-bit checksum
  * of its value and index, so a verified read costs no further cache miss. Thread-safe.
  */
-record CheckedLongs(MappedFile file, long offset) {
+public record CheckedLongs(MappedFile file, long offset) {
   private static final int ELEMENT_BYTES = Long.BYTES + Integer.BYTES;
   private static final long INDEX_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** Appends the elements in order. Not thread-safe. */
-  static final class Writer {
+  public static final class Writer {
     private final DataOutput output;
     private long index;
 
-    Writer(DataOutput output) {
+    public Writer(DataOutput output) {
       this.output = output;
     }
 
-    void add(long value) throws IOException {
+    public void add(long value) throws IOException {
       output.writeLong(value);
       output.writeInt(computeChecksum(value, index++));
     }

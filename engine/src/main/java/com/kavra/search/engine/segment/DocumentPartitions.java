@@ -9,7 +9,7 @@ import org.apache.lucene.store.DataOutput;
  * The partition of each document of a segment, as an index of 1, 2, 4, 8, 16 or 32 bits into the
  * segment's partitions. It is on the heap because moves scan it. Thread-safe once it is filled.
  */
-final class DocumentPartitions {
+public final class DocumentPartitions {
   private final int[] ordinals;
 
   /** The base 2 logarithm of the bits of one index. */
@@ -23,7 +23,7 @@ final class DocumentPartitions {
   private final long[] words;
 
   /** Creates a table in which every document has the first of the ascending {@code ordinals}. */
-  DocumentPartitions(int[] ordinals, int documentCount) {
+  public DocumentPartitions(int[] ordinals, int documentCount) {
     this.ordinals = ordinals;
     int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, ordinals.length - 1));
     bitShift = Integer.SIZE - Integer.numberOfLeadingZeros(bitCount - 1);
@@ -51,7 +51,7 @@ final class DocumentPartitions {
   }
 
   /** Called at most once for each document, and by one thread for each group of 64. */
-  void initializeOrdinal(int document, int ordinal) {
+  public void initializeOrdinal(int document, int ordinal) {
     long bitIndex = (long) document << bitShift;
     words[(int) (bitIndex / Long.SIZE)] |=
         (long) Arrays.binarySearch(ordinals, ordinal) << bitIndex;

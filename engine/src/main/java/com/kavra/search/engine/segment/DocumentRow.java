@@ -6,9 +6,9 @@ package com.kavra.search.engine.segment;
  * @param inlineId the id, or no bytes if it is too long for the row and precedes the stored record
  * @param recordLength the length of the source record before compression
  */
-record DocumentRow(byte[] inlineId, int idLength, int recordLength, StoredRecord stored) {
+public record DocumentRow(byte[] inlineId, int idLength, int recordLength, StoredRecord stored) {
   /** A range of one of the segment's source files, and the CRC-32C of its bytes. */
-  record StoredRecord(int fileNumber, long offset, int length, int checksum) {}
+  public record StoredRecord(int fileNumber, long offset, int length, int checksum) {}
 
   /** Returns the number of id bytes at the start of the stored record. */
   int getStoredIdLength() {

@@ -26,7 +26,7 @@ import org.apache.lucene.store.IndexInput;
  * @param mapping the whole file
  * @param body the part of it after the header
  */
-record MappedFile(
+public record MappedFile(
     String name, MemorySegment mapping, MemorySegment body, DamageRecorder damageRecorder) {
   private static final int PAGE_BYTES = 4 << 10;
   private static final ValueLayout.OfInt INT =
@@ -35,7 +35,7 @@ record MappedFile(
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   /** Maps a file until {@code arena} is closed. */
-  static MappedFile open(
+  public static MappedFile open(
       WorkingDirectory directory, String fileName, FileFormat format, Arena arena)
       throws IOException {
     try (IndexInput header = directory.getDirectory().openInput(fileName, IOContext.READONCE);
@@ -56,7 +56,7 @@ record MappedFile(
   }
 
   /** Returns the size of the file between its header and its footer. */
-  long getBodyBytes() {
+  public long getBodyBytes() {
     return body.byteSize() - CodecUtil.footerLength();
   }
 
@@ -71,16 +71,16 @@ record MappedFile(
     return Byte.toUnsignedInt(body.get(ValueLayout.JAVA_BYTE, offset));
   }
 
-  int readInt(long offset) {
+  public int readInt(long offset) {
     return body.get(INT, offset);
   }
 
-  long readLong(long offset) {
+  public long readLong(long offset) {
     return body.get(LONG, offset);
   }
 
   /** Copies {@code length} bytes to the start of {@code target}. */
-  void readBytes(long offset, byte[] target, int length) {
+  public void readBytes(long offset, byte[] target, int length) {
     MemorySegment.copy(body, ValueLayout.JAVA_BYTE, offset, target, 0, length);
   }
 

@@ -19,7 +19,7 @@ import java.util.Arrays;
  *   <li>the id, padded to {@code idWidth} bytes, unless it is longer
  * </ol>
  */
-record RowLayout(int idWidth, int lengthWidth) {
+public record RowLayout(int idWidth, int lengthWidth) {
   /** Every segment keeps the same ids out of its rows, so stored records can be copied whole. */
   static final int MAX_ID_WIDTH = 48;
 
@@ -33,29 +33,29 @@ record RowLayout(int idWidth, int lengthWidth) {
   private static final int MAX_SHORT_RECORD_LENGTH = 16 << 10;
 
   /** Returns the narrowest layout for ids and source records up to the given lengths. */
-  static RowLayout create(int maxIdLength, int maxRecordLength) {
+  public static RowLayout create(int maxIdLength, int maxRecordLength) {
     return new RowLayout(
         Math.min(maxIdLength, MAX_ID_WIDTH),
         maxRecordLength <= MAX_SHORT_RECORD_LENGTH ? Short.BYTES : Integer.BYTES);
   }
 
-  static int getFileNumber(long location) {
+  public static int getFileNumber(long location) {
     return (int) (location >>> (OFFSET_BITS + ID_LENGTH_BITS));
   }
 
-  static long getOffset(long location) {
+  public static long getOffset(long location) {
     return location >>> ID_LENGTH_BITS & ((1L << OFFSET_BITS) - 1);
   }
 
-  static int getIdLength(long location) {
+  public static int getIdLength(long location) {
     return (int) location & ((1 << ID_LENGTH_BITS) - 1);
   }
 
-  int getRowWidth() {
+  public int getRowWidth() {
     return getIdOffset() + idWidth;
   }
 
-  byte[] encode(DocumentRow row, int document) {
+  public byte[] encode(DocumentRow row, int document) {
     byte[] bytes = new byte[getRowWidth()];
     StoredRecord stored = row.stored();
     long fileAndOffset = (long) stored.fileNumber() << OFFSET_BITS | stored.offset();

@@ -125,7 +125,7 @@ public final class Segment implements LeafContent, IdHashIndex {
   /** Opens {@code files} in the working directory, which the segment then owns. */
   public static Segment open(WorkingDirectory workingDirectory, LeafFiles files)
       throws IOException {
-    SegmentUpgrader.upgradeFiles(workingDirectory, files);
+
     List<Closeable> resources = new ArrayList<>();
     try {
       return new Segment(workingDirectory, files, resources);
@@ -146,7 +146,7 @@ public final class Segment implements LeafContent, IdHashIndex {
             directory,
             files.getFileName(SegmentMetadata.METADATA_EXTENSION),
             (input, version) ->
-                version == SegmentUpgrader.OLD_VERSION
+                version == SegmentMetadata.OLDEST_VERSION
                     ? new HashMap<>()
                     : SegmentMetadata.readFrom(input).getFileIds(files));
     // Each copy of a segment may write its own co-occurrence files.

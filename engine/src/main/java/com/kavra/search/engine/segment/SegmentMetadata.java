@@ -26,7 +26,7 @@ import org.apache.lucene.store.DataOutput;
  * @param sourceWriterIds a random id for each source file, which it keeps when it is linked
  * @param unreferencedSourceBytes the size of the records in the source files that no row locates
  */
-record SegmentMetadata(
+public record SegmentMetadata(
     int documentCount,
     int liveDocumentLimit,
     boolean isClustered,
@@ -35,16 +35,19 @@ record SegmentMetadata(
     long unreferencedSourceBytes,
     SourceDictionary dictionary,
     DocumentPartitions partitions) {
-  static final String METADATA_EXTENSION = "metadata";
-  static final String DOCUMENTS_EXTENSION = "documents";
+  public static final String METADATA_EXTENSION = "metadata";
+  public static final String DOCUMENTS_EXTENSION = "documents";
   static final String SOURCE_EXTENSION_PREFIX = "source";
 
-  static final FileFormat METADATA_FORMAT =
-      new FileFormat("KavraSegment", SegmentUpgrader.OLD_VERSION, 4);
-  static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 4);
-  static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1, 2);
+  /** The version of stored format 1, whose files are rewritten when a checkpoint is loaded. */
+  public static final int OLDEST_VERSION = 3;
 
-  static String getSourceExtension(int fileNumber) {
+  public static final FileFormat METADATA_FORMAT =
+      new FileFormat("KavraSegment", OLDEST_VERSION, 4);
+  public static final FileFormat DOCUMENTS_FORMAT = new FileFormat("KavraSegmentDocuments", 4);
+  public static final FileFormat SOURCE_FORMAT = new FileFormat("KavraSegmentSource", 1, 2);
+
+  public static String getSourceExtension(int fileNumber) {
     return SOURCE_EXTENSION_PREFIX + fileNumber;
   }
 
@@ -78,7 +81,7 @@ record SegmentMetadata(
     return (long) documentCount * rowLayout.getRowWidth();
   }
 
-  void writeTo(DataOutput output) throws IOException {
+  public void writeTo(DataOutput output) throws IOException {
     output.writeVInt(documentCount);
     output.writeVInt(liveDocumentLimit);
     output.writeByte((byte) (isClustered ? 1 : 0));

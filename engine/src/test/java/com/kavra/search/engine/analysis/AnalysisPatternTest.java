@@ -1,12 +1,8 @@
 package com.kavra.search.engine.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
-import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -41,44 +37,12 @@ final class AnalysisPatternTest {
             });
   }
 
+  /** RE2/J never finishes compiling these with its own case folding table. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(?i)[^a-z0-9\\x{00C0}-\\x{FFFF}]+",
-        "(?si:[À-ん])",
-        "(?i)\\x{1c88}",
-        "(?i)ᲀ",
-        "(?i)(?-i:a)(b)|[)[:alpha:]À-ん]",
-        "(?i)\\Qᲀ",
-        "(?i)[\\t-\\x{ffff}]"
-      })
-  void expressionOnWhichOlderNodesHangNeedsVersion5(String expression) {
-    for (IndexSchema schema : createSchemas(expression)) {
-      assertThatThrownBy(() -> checkSchema(schema, FeatureVersion.V4))
-          .hasMessageContaining("needs feature version 5");
-      assertThatCode(() -> checkSchema(schema, FeatureVersion.V5)).doesNotThrowAnyException();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(?i)[а-яぁ-ん]",
-        "(?i)[\\x00-\\x{10FFFF}]",
-        "(?i)[a\\-ん]",
-        "[À-ん]",
-        "(?i)\\p{L}",
-        "(?i:[)a])[À-ん]",
-        "((?i)a\\))[À-ん]",
-        "(?i)a(?-i)[À-ん]",
-        "[À-ん](?i)a",
-        "(?i)[a]À-ん",
-        "(?i)\\Q[À-ん]\\E"
-      })
-  void version4AcceptsOtherExpressions(String expression) {
-    for (IndexSchema schema : createSchemas(expression)) {
-      assertThatCode(() -> checkSchema(schema, FeatureVersion.V4)).doesNotThrowAnyException();
-    }
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ValueSource(strings = {"(?si:[À-ん])", "(?i)\\x{1c80}", "(?i)[\\t-\\x{ffff}]"})
+  void caseInsensitiveExpressionMatchesAVariantLetter(String expression) {
+    assertThat(RegularExpressions.compile(expression).matches("ᲀ")).isTrue();
   }
 
   @Test
@@ -238,39 +202,6 @@ final class AnalysisPatternTest {
       System.gc();
       return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
-  }
-
-  private static void checkSchema(IndexSchema schema, FeatureVersion version) {
-    schema.mapping().checkSupported(version);
-    ComponentVersions.checkSupported(schema, version);
-  }
-
-  /**
-   * Puts {@code expression} into a tokenizer, with and without its flag, and into a dynamic
-   * template.
-   */
-  private static List<IndexSchema> createSchemas(String expression) {
-    ObjectNode empty = Json.MAPPER.createObjectNode();
-    ObjectNode mapping = Json.MAPPER.createObjectNode();
-    mapping
-        .putArray("dynamic_templates")
-        .addObject()
-        .putObject("names")
-        .put("match_pattern", "regex")
-        .put("match", expression)
-        .putObject("mapping")
-        .put("type", "keyword");
-    ObjectNode inline =
-        Json.MAPPER.createObjectNode().put("index.analysis.tokenizer.t.pattern", expression);
-    ObjectNode flagged =
-        expression.startsWith("(?i)")
-            ? Json.MAPPER
-                .createObjectNode()
-                .put("index.analysis.tokenizer.t.pattern", expression.substring("(?i)".length()))
-                .put("index.analysis.tokenizer.t.flags", "CASE_INSENSITIVE")
-            : inline;
-    return List.of(
-        createSchema(mapping, empty), createSchema(empty, inline), createSchema(empty, flagged));
   }
 
   private static IndexSchema createSchema(ObjectNode mapping, ObjectNode settings) {

@@ -8,8 +8,6 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.model.mapping.MappingRenderer;
@@ -127,28 +125,6 @@ final class Version4AnalysisTest {
         .containsExactly("title", "title._2gram", "title._3gram");
     assertThat(MappingParser.parse(MappingRenderer.render(mapping))).isEqualTo(mapping);
     assertThatThrownBy(() -> mapping.checkSupported(FeatureVersion.V3))
-        .hasMessageContaining("needs feature version 4");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "kuromoji, analyzer.a.type, simple",
-    "a, analyzer.a.type, icu_analyzer",
-    "a, analyzer.a.type, snowball",
-    "a, analyzer.a.tokenizer, icu_tokenizer",
-    "simple, normalizer.a.filter, icu_folding",
-    "simple, filter.unused.type, ja_stop",
-    "a, analyzer.a.char_filter, kuromoji_iteration_mark"
-  })
-  void componentNeedsVersion4(String analyzerName, String key, String type) {
-    AnalysisSettings settings =
-        AnalysisSettings.EMPTY.merge(
-            IndexSettings.parse(Json.MAPPER.createObjectNode().put("index.analysis." + key, type)));
-    IndexSchema schema =
-        new IndexSchema(
-            1, parseField("{'type': 'text', 'analyzer': '" + analyzerName + "'}"), settings);
-
-    assertThatThrownBy(() -> ComponentVersions.checkSupported(schema, FeatureVersion.V3))
         .hasMessageContaining("needs feature version 4");
   }
 

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Resources;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.SortValue;
-import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.cluster.AliasOptions;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
@@ -97,11 +95,8 @@ class ClientRequestsTest {
         "{'suggest': {'s': {'text': 'a', 'phrase': {'field': 'title', 'token_limit': 10}}}}",
         "{'aggs': {'a': {'terms': {'field': 'brand', 'order': {'p.50': 'asc'}}, 'aggs': {'p': {'percentiles': {'field': 'price'}}}}}}"
       })
-  void syntaxThatOlderNodesRefuseNeedsVersion5(String body) {
-    runSearch(body);
-    fixture.setSearchFeatureVersion(FeatureVersion.V4);
-
-    assertThatThrownBy(() -> runSearch(body)).hasMessageContaining("needs feature version 5");
+  void optionalSyntaxIsAccepted(String body) {
+    assertThatCode(() -> runSearch(body)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
@@ -337,17 +332,6 @@ class ClientRequestsTest {
         "{'size': 1, 'query': {'function_score': {'score_mode': 'avg', 'functions': [{'filter': %s, 'weight': 4}]}}}";
 
     assertThat(runSearch(body.formatted(filter)).hits().getFirst().score()).isEqualTo(4);
-  }
-
-  @Test
-  void aliasFilterWithSyntaxThatOlderNodesRefuseNeedsVersion5() {
-    AliasOptions options =
-        new AliasOptions(
-            "{\"regexp\": {\"brand\": {\"value\": \"a\", \"flags_value\": 255}}}", null);
-
-    options.checkSupportedBy(FeatureVersion.V5);
-    assertThatThrownBy(() -> options.checkSupportedBy(FeatureVersion.V4))
-        .hasMessageContaining("needs feature version 5");
   }
 
   /** Document 0 has {@code date}, and document 1 has none. */

@@ -2,13 +2,10 @@ package com.kavra.search.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.kavra.search.engine.search.result.RankedHit;
-import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,19 +47,6 @@ class FuzzyRankingTest {
       })
   void ranksByEditCountAndThenByBm25(String query) {
     assertThat(search(query).listIds()).containsExactly("0", "1", "2", "3", "4");
-  }
-
-  /** The expected scores are those that a node of release 0.3.0 returned. */
-  @Test
-  void keepsTheScoresOfVersion3UntilTheUpgradeIsFinalized() {
-    fixture.setSearchFeatureVersion(FeatureVersion.V3);
-
-    SearchFixture.Response response = search("{'fuzzy': {'title': 'iphone'}}");
-
-    assertThat(response.listIds()).containsExactly("0", "2", "4", "3", "1");
-    assertThat(response.hits())
-        .map(RankedHit::score)
-        .containsExactly(0.5566564f, 0.5385993f, 0.45532647f, 0.2738952f, 0.27280897f);
   }
 
   private SearchFixture.Response search(String query) {

@@ -212,9 +212,6 @@ final class MixedNumberPagingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nodes of 0.4.0 round a long in a merge, but not in the first key of a cursor",
-      withExceptions = AssertionError.class)
   void pagesAreCompleteBeforeTheFinalization() throws IOException {
     addDocument(createIndex("long", FeatureVersion.V4), (1L << 53) + 1, /* rank= */ 2);
     addDocument(createIndex("double", FeatureVersion.V4), 1L << 53, /* rank= */ 1);

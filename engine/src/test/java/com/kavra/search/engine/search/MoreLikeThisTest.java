@@ -8,7 +8,6 @@ import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.similar.TermSelector;
 import com.kavra.search.engine.search.statistics.CountTable;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.SearchClass;
 import java.io.IOException;
@@ -47,13 +46,6 @@ final class MoreLikeThisTest {
   @Test
   void textUsesTheSearchAnalyzer() {
     assertThat(listTerms("'fields': ['title'], 'like': 'Sofa'")).containsExactly("sofa");
-  }
-
-  @Test
-  void textUsesTheIndexAnalyzerBeforeVersion5() {
-    fixture.setSearchFeatureVersion(FeatureVersion.V4);
-
-    assertThat(listTerms("'fields': ['title'], 'like': 'Sofa'")).containsExactly("Sofa");
   }
 
   @Test

@@ -23,7 +23,7 @@ final class QueryStringClausesTest {
           V5 | red-sofa oa*         | 2    | 3
           V5 | red\\\\ sofa oa*| 2    | 3
           V5 | red sofa /#{1,2}/    | 2    | 0 3
-          V4 | red sofa oa*         | 2    | 3
+          V4 | red sofa oa*         | 2    | 0 3
           """)
   void countsEachWordOfARun(
       FeatureVersion version,

@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Feature version 3 accepts the searches that a node of release 0.3.0 accepted, and no others. */
+/** An index of feature version 3 answers the searches that later releases added. */
 class SearchFeatureVersionTest {
   private static final String ORDERED_TERMS =
       """
@@ -54,7 +53,7 @@ class SearchFeatureVersionTest {
         "least.value",
         "kinds.value.value"
       })
-  void version3AcceptsOrder(String path) {
+  void directOrderPathIsAccepted(String path) {
     assertThat(fixture.search(ORDERED_TERMS.formatted(path)).listIds()).containsExactly("0");
   }
 
@@ -68,13 +67,13 @@ class SearchFeatureVersionTest {
         "kinds.value",
         "some.doc_count"
       })
-  void orderNeedsVersion4(String path) {
-    assertNeedsVersion4(ORDERED_TERMS.formatted(path));
+  void indirectOrderPathIsAccepted(String path) {
+    assertDocumentIsFound(ORDERED_TERMS.formatted(path));
   }
 
   @Test
-  void storedFieldNameNeedsVersion4() {
-    assertNeedsVersion4("{\"stored_fields\": [\"price\"]}");
+  void storedFieldNameIsAccepted() {
+    assertDocumentIsFound("{\"stored_fields\": [\"price\"]}");
   }
 
   @ParameterizedTest
@@ -86,14 +85,12 @@ class SearchFeatureVersionTest {
         "{'query': {'match_all': {'_name': 'all'}}}",
         "{'aggs': {'all': {'filter': {'match_all': {'_name': 'all'}}}}}"
       })
-  void rankingFeatureNeedsVersion4(String search) {
-    assertNeedsVersion4(search.replace('\'', '"'));
+  void rankingFeatureIsAccepted(String search) {
+    assertDocumentIsFound(search.replace('\'', '"'));
   }
 
-  private void assertNeedsVersion4(String search) {
-    assertThatThrownBy(() -> fixture.search(search))
-        .hasMessageContaining("needs feature version 4");
-    fixture.setSearchFeatureVersion(FeatureVersion.V4);
+  private void assertDocumentIsFound(String search) {
+
     assertThat(fixture.search(search).listIds()).containsExactly("0");
   }
 }

@@ -1,7 +1,6 @@
 package com.kavra.search.model.cluster;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
@@ -49,19 +48,6 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
       }
       default -> throw JsonCursor.rejectField(context, key);
     };
-  }
-
-  /** Throws a 400 if a node that is limited to {@code version} cannot parse the filter. */
-  public void checkSupportedBy(FeatureVersion version) {
-    if (filter == null || version.isAtLeast(FeatureVersion.V5)) {
-      return;
-    }
-    String syntax =
-        ParsedSearch.findVersion5Syntax(
-            toSearchJson(RequestTrees.parseObject(filter.getBytes(StandardCharsets.UTF_8))));
-    if (syntax != null) {
-      version.checkSupports(FeatureVersion.V5, syntax);
-    }
   }
 
   /** Inverts {@link #read}. */

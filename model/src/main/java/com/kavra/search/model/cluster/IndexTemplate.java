@@ -1,19 +1,14 @@
 package com.kavra.search.model.cluster;
 
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NamePatterns;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
-import com.kavra.search.model.codec.RegularExpressions;
-import com.kavra.search.model.mapping.AnalysisSettings;
 import com.kavra.search.model.mapping.IndexSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * A stored definition for new indices.
@@ -103,21 +98,6 @@ public record IndexTemplate(
         definition.aliases(),
         version,
         metadata);
-  }
-
-  /** Throws a 400 if a node of {@code featureVersion} could not use this template. */
-  public void checkSupportedBy(FeatureVersion featureVersion) {
-    featureVersion.checkSupports(FeatureVersion.V4, "a template");
-    aliases.values().forEach(options -> options.checkSupportedBy(featureVersion));
-    if (!featureVersion.isAtLeast(FeatureVersion.V5)) {
-      AnalysisSettings.EMPTY.merge(settings).checkSupportedBy(featureVersion);
-      // A part of a mapping is not parsed, since it can be invalid without the other parts.
-      JsonNode tree = Json.MAPPER.readTree(mappings);
-      Stream.of("match", "unmatch", "path_match", "path_unmatch")
-          .flatMap(key -> tree.findValues(key).stream())
-          .forEach(
-              value -> RegularExpressions.checkSupportedBy(value.asString(""), featureVersion));
-    }
   }
 
   public IndexDefinition toDefinition() {

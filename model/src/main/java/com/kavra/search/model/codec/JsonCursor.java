@@ -49,7 +49,6 @@ public final class JsonCursor {
   private final byte[] bytes;
   private final int offset;
   private boolean acceptsIntegralDecimals;
-  private @Nullable String version5Syntax;
 
   private JsonCursor(JsonParser parser, byte[] bytes, int offset) {
     this.parser = parser;
@@ -127,24 +126,7 @@ public final class JsonCursor {
     return value;
   }
 
-  /** Records that release 0.4.0 refuses the current field or its value. */
-  public void requireVersion5() {
-    requireVersion5("this value of [" + getFieldName() + "]");
-  }
-
-  /** Records {@code syntax}, the {@link #findVersion5Syntax} of a part that was parsed apart. */
-  public void requireVersion5(@Nullable String syntax) {
-    if (version5Syntax == null) {
-      version5Syntax = syntax;
-    }
-  }
-
-  /** Describes the first value that needs feature version 5, if one was read. */
-  public @Nullable String findVersion5Syntax() {
-    return version5Syntax;
-  }
-
-  /** Lets {@link #readInt} read {@code 3.0}. The caller must check {@link #findVersion5Syntax}. */
+  /** Lets {@link #readInt} read {@code 3.0}. */
   public void acceptIntegralDecimals() {
     acceptsIntegralDecimals = true;
   }
@@ -287,7 +269,7 @@ public final class JsonCursor {
     if (value != Math.rint(value)) {
       throw rejectValue("an integer");
     }
-    requireVersion5();
+
     return (long) value;
   }
 
@@ -342,12 +324,6 @@ public final class JsonCursor {
     if (!getToken().isScalarValue() || !parser.getString().equalsIgnoreCase(supported)) {
       throw rejectValue(supported + " (no other value is supported)");
     }
-  }
-
-  /** Like {@link #readConstant}, for an option that release 0.4.0 refuses with any value. */
-  public void readVersion5Constant(String supported) {
-    readConstant(supported);
-    requireVersion5();
   }
 
   /** Returns the bytes of the current object, exactly as the client wrote them. */

@@ -5,7 +5,6 @@ import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import java.util.function.Supplier;
 
 /**
@@ -45,16 +44,6 @@ public final class RegularExpressions {
   }
 
   private RegularExpressions() {}
-
-  /** Throws a 400 if a node of {@code version} would never finish compiling {@code expression}. */
-  public static void checkSupportedBy(String expression, FeatureVersion version) {
-    if (!version.isAtLeast(FeatureVersion.V5)
-        && CaseFolding.needsCompleteTable(Ascii.truncate(expression, MAX_LENGTH, ""))) {
-      version.checkSupports(
-          FeatureVersion.V5,
-          "a case-insensitive regular expression that includes U+1C80 to U+1C88");
-    }
-  }
 
   /**
    * Runs {@code matching}, and drops the matcher that {@code pattern} has cached if it is large.

@@ -2,6 +2,7 @@ package com.kavra.search.model.document;
 
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.legacy.Version1Values;
 import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.DynamicMode;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -10,7 +11,6 @@ import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingBuilder;
 import com.kavra.search.model.mapping.ObjectMapping;
-import com.kavra.search.model.mapping.Version1Values;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -5,7 +5,6 @@ import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.RegularExpressions;
 import com.kavra.search.model.mapping.AnalysisSettings.Definition;
 import java.util.HashMap;
@@ -135,22 +134,6 @@ final class AnalysisRequests {
           "filter [%s]: the rules expand to more than %d pairs", name, MAX_SYNONYM_PAIR_COUNT);
     }
     listExpressions(definition).forEach(RegularExpressions::checkJavaSyntax);
-  }
-
-  static void checkExpressionsSupported(AnalysisSettings settings, FeatureVersion version) {
-    if (version.isAtLeast(FeatureVersion.V5)) {
-      return;
-    }
-    for (Map.Entry<String, Definition> entry : listDefinitions(settings)) {
-      Definition definition = entry.getValue();
-      String flags =
-          definition.getValues("flags").stream()
-                  .anyMatch(value -> value.contains("CASE_INSENSITIVE"))
-              ? "(?i)"
-              : "";
-      listExpressions(definition)
-          .forEach(expression -> RegularExpressions.checkSupportedBy(flags + expression, version));
-    }
   }
 
   private static Stream<String> listExpressions(Definition definition) {

@@ -115,11 +115,6 @@ public record AnalysisSettings(
         : this;
   }
 
-  /** Throws a 400 for a regular expression that a node of {@code version} cannot compile. */
-  public void checkSupportedBy(FeatureVersion version) {
-    AnalysisRequests.checkExpressionsSupported(this, version);
-  }
-
   /** Returns whether no component of an analyzer is defined. */
   public boolean isEmpty() {
     return analyzers.isEmpty()

@@ -161,11 +161,6 @@ public final class DynamicTemplate {
     regularExpressions.forEach(RegularExpressions::checkJavaSyntax);
   }
 
-  void checkSupportedBy(FeatureVersion version) {
-    regularExpressions.forEach(
-        expression -> RegularExpressions.checkSupportedBy(expression, version));
-  }
-
   boolean matches(String path, @Nullable FieldType type) {
     String typeName =
         switch (type) {

@@ -201,9 +201,6 @@ public record IndexSettings(
     if (values.containsKey(DELETE_RETENTION_KEY) || resetKeys.contains(DELETE_RETENTION_KEY)) {
       version.checkSupports(FeatureVersion.V6, "setting [" + DELETE_RETENTION_KEY + "]");
     }
-    if (values.containsKey(ESCAPE_HTML_KEY) || resetKeys.contains(ESCAPE_HTML_KEY)) {
-      version.checkSupports(FeatureVersion.V4, "setting [" + ESCAPE_HTML_KEY + "]");
-    }
   }
 
   /** Returns the duration from which a search is logged as slow, or nothing if none is. */

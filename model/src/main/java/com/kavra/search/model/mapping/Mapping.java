@@ -105,7 +105,7 @@ public final class Mapping {
 
   /** Throws a 400 if a node that is limited to {@code version} cannot read this mapping. */
   public void checkSupported(FeatureVersion version) {
-    options.checkSupportedBy(version);
+
     for (FieldMapping field : Iterables.concat(fields, options.listSampleFields())) {
       field.getHandler().checkSupportedBy(version);
       if (field.options().isSearchAsYouType()) {

@@ -3,7 +3,6 @@ package com.kavra.search.model.mapping;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import java.util.List;
 import java.util.Set;
@@ -71,10 +70,6 @@ public final class MappingOptions {
     options.listSampleFields();
     options.templates.forEach(DynamicTemplate::checkJavaSyntax);
     return options;
-  }
-
-  void checkSupportedBy(FeatureVersion version) {
-    templates.forEach(template -> template.checkSupportedBy(version));
   }
 
   /**

@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's named date formats. Without {@code strict_}, leading zeros may be left out. */
-final class NamedDateFormats {
+public final class NamedDateFormats {
   private static final String STRICT_PREFIX = "strict_";
   private static final String OPTIONAL_ZONE = "[XXX][X][VV]";
   private static final String DATE = "uuuu-MM-dd";
@@ -102,7 +102,7 @@ final class NamedDateFormats {
     return parser.appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, /* decimalPoint= */ true);
   }
 
-  static DateTimeFormatter compilePattern(String pattern) {
+  public static DateTimeFormatter compilePattern(String pattern) {
     return DateTimeFormatter.ofPattern(pattern, Locale.ROOT)
         .withResolverStyle(ResolverStyle.STRICT);
   }

@@ -33,7 +33,6 @@ public enum QueryOperator {
     Set<QueryOperator> operators = EnumSet.noneOf(QueryOperator.class);
     if (cursor.getToken().isNumeric() && !cursor.readString().equals("-1")) {
       int flags = cursor.readInt(-1, Integer.MAX_VALUE);
-      cursor.requireVersion5();
       operators.addAll(List.of(values()));
       operators.removeIf(operator -> (flags & operator.mask) == 0);
       return operators;

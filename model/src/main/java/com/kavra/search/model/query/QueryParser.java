@@ -98,7 +98,6 @@ public final class QueryParser {
     int offset = cursor.getTokenOffset();
     byte[] json = cursor.readRawObject();
     for (WrappedQuery wrapper : WrappedQuery.listInSortFilters(json)) {
-      cursor.requireVersion5("[wrapper] in [inner_hits]");
       wrapperHandler.accept(
           new WrappedQuery(
               offset + wrapper.startOffset(), offset + wrapper.endOffset(), wrapper.json()));

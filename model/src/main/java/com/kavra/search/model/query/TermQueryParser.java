@@ -69,7 +69,6 @@ final class TermQueryParser {
 
   /** Reads Lucene's bit mask of {@code flags}, and returns whether it is {@code ALL}. */
   private static boolean readFlagsValue(JsonCursor cursor) {
-    cursor.requireVersion5();
     return switch (cursor.readInt(0, Integer.MAX_VALUE)) {
       case 0 -> false;
       case 0xff, 0xffff -> true;

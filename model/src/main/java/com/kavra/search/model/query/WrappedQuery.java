@@ -29,9 +29,7 @@ public record WrappedQuery(int startOffset, int endOffset, byte[] json) {
     // The MIME decoder would also skip characters that are not white space.
     String base64 =
         CharMatcher.whitespace().removeFrom(JsonCursor.require(encoded, "wrapper", "query"));
-    if (!base64.equals(encoded)) {
-      cursor.requireVersion5("white space in [query] of [wrapper]");
-    }
+
     try {
       return JsonCursor.parse(Base64.getDecoder().decode(base64), JsonCursor::readRawObject);
     } catch (IllegalArgumentException e) {

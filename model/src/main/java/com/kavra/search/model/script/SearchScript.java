@@ -131,10 +131,8 @@ public final class SearchScript {
   /** A date has the text of a {@link ZonedDateTime}, as in Painless. */
   private List<Object> listValues(ScriptField field, int document) {
     List<Object> values = field.listValues(document);
-    return version.isAtLeast(FeatureVersion.V5)
-        ? Lists.transform(
-            values, value -> value instanceof Instant date ? date.atZone(ZoneOffset.UTC) : value)
-        : values;
+    return Lists.transform(
+        values, value -> value instanceof Instant date ? date.atZone(ZoneOffset.UTC) : value);
   }
 
   /** As in Painless, a script that ends without a value gives 0. */

@@ -1,6 +1,5 @@
 package com.kavra.search.model.search;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.query.Scalar;
 import com.kavra.search.model.query.SearchQuery;
@@ -29,25 +28,6 @@ public sealed interface Aggregation {
   /** Returns the criteria for the order of the buckets, or none if the order is fixed. */
   default List<BucketOrder> order() {
     return List.of();
-  }
-
-  /** Throws a 400 if a node that is limited to {@code version} cannot parse this aggregation. */
-  default void checkSupported(FeatureVersion version) {
-    for (BucketOrder criterion : order()) {
-      if (criterion instanceof BucketOrder.Metric metric && metric.needsVersion4()) {
-        version.checkSupports(FeatureVersion.V4, "a path in [order]");
-      }
-      if (criterion instanceof BucketOrder.Metric metric && metric.statistic() != null) {
-        version.checkSupports(
-            FeatureVersion.V5, "a percentile or an extended statistic in [order]");
-      }
-    }
-    if (this instanceof Percentiles
-        || this instanceof Composite
-        || (this instanceof Range range && range.scale() instanceof RangeScale.Dates)) {
-      version.checkSupports(FeatureVersion.V4, "the type of aggregation [" + name() + "]");
-    }
-    subAggregations().forEach(child -> child.checkSupported(version));
   }
 
   /** Returns whether one of {@code aggregations} or of their descendants is a {@link TopHits}. */

@@ -284,7 +284,6 @@ final class AggregationParser {
         case "shard_size", "execution_hint", "collect_mode" -> cursor.skipValue();
         case "shard_min_doc_count" -> {
           cursor.readInt(0, Integer.MAX_VALUE);
-          cursor.requireVersion5();
         }
         case "_lowest" -> {
           if (!queryParser.isDerived()) {

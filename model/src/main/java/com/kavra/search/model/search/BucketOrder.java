@@ -21,22 +21,16 @@ public sealed interface BucketOrder {
    *     aggregations, to a metric, or to a cardinality or filter aggregation, whose count is
    *     compared
    * @param value which of its values is compared; never {@code STATS}
-   * @param needsVersion4 whether release 0.3.0 cannot parse the path as the request writes it
    * @param statistic if not null, it is compared instead of {@code value}
    */
   record Metric(
       List<Integer> path,
       Aggregation.MetricType value,
       boolean descending,
-      boolean needsVersion4,
       @Nullable Statistic statistic)
       implements BucketOrder {
-    public Metric(
-        List<Integer> path,
-        Aggregation.MetricType value,
-        boolean descending,
-        boolean needsVersion4) {
-      this(path, value, descending, needsVersion4, null);
+    public Metric(List<Integer> path, Aggregation.MetricType value, boolean descending) {
+      this(path, value, descending, null);
     }
   }
 

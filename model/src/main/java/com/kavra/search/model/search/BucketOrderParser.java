@@ -74,12 +74,12 @@ final class BucketOrderParser {
 
   /**
    * Resolves {@code path} below the single-bucket aggregations at {@code parentIndexes}. If it is
-   * ambiguous, the meaning that release 0.3.0 gives it wins.
+   * ambiguous, a direct child wins over other values, and those over a statistic.
    */
   private static @Nullable BucketOrder findMetric(
       String path, List<Integer> parentIndexes, List<Aggregation> children, boolean descending) {
-    BucketOrder version4Order = null;
-    BucketOrder version5Order = null;
+    BucketOrder valueOrder = null;
+    BucketOrder statisticOrder = null;
     for (int index = 0; index < children.size(); index++) {
       Aggregation child = children.get(index);
       if (!path.startsWith(child.name())) {
@@ -89,31 +89,28 @@ final class BucketOrderParser {
       List<Integer> indexes = Stream.concat(parentIndexes.stream(), Stream.of(index)).toList();
       MetricType value = findValue(child, suffix.replaceFirst("^\\[(\\w+)]$", ".$1"));
       if (value != null) {
-        if (parentIndexes.isEmpty() && isVersion3Path(child, suffix)) {
-          return new BucketOrder.Metric(indexes, value, descending, /* needsVersion4= */ false);
+        if (parentIndexes.isEmpty() && isDirectPath(child, suffix)) {
+          return new BucketOrder.Metric(indexes, value, descending);
         }
-        if (version4Order == null) {
-          version4Order =
-              new BucketOrder.Metric(indexes, value, descending, /* needsVersion4= */ true);
+        if (valueOrder == null) {
+          valueOrder = new BucketOrder.Metric(indexes, value, descending);
         }
       }
       BucketOrder.Statistic statistic =
           findStatistic(child, suffix.replaceFirst("^\\[(.+)]$", ".$1"));
-      if (statistic != null && version5Order == null) {
+      if (statistic != null && statisticOrder == null) {
         // Like an average, a statistic has no value for an empty bucket.
-        version5Order =
-            new BucketOrder.Metric(
-                indexes, MetricType.AVG, descending, /* needsVersion4= */ true, statistic);
+        statisticOrder = new BucketOrder.Metric(indexes, MetricType.AVG, descending, statistic);
       }
       if (child instanceof Aggregation.SingleBucket && suffix.startsWith(">")) {
         return findMetric(suffix.substring(1), indexes, child.subAggregations(), descending);
       }
     }
-    return version4Order != null ? version4Order : version5Order;
+    return valueOrder != null ? valueOrder : statisticOrder;
   }
 
-  /** Release 0.3.0 removes a count's suffix from the path before it compares the name. */
-  private static boolean isVersion3Path(Aggregation aggregation, String suffix) {
+  /** A count's suffix is removed from the path before it is compared with the name. */
+  private static boolean isDirectPath(Aggregation aggregation, String suffix) {
     return suffix.isEmpty()
         ? aggregation instanceof Aggregation.Metric
             || Stream.of(".value", ".doc_count").noneMatch(aggregation.name()::endsWith)

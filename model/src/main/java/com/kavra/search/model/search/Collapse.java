@@ -38,7 +38,6 @@ public record Collapse(String field, Map<String, ObjectNode> innerHits, boolean 
       ObjectNode options = RequestTrees.parseObject(definition);
       String name = InnerHitsRequest.removeName(options, field, innerHits.keySet());
       SearchRequest parsed = InnerHitsRequest.parseOptions(options, List.of());
-      cursor.requireVersion5(parsed.version5Syntax());
       scoresInnerHits |= parsed.mayNeedScores();
       innerHits.put(name, options);
     }

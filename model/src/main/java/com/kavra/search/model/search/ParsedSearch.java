@@ -4,10 +4,8 @@ import com.google.common.collect.Streams;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.model.query.WrappedQuery;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -50,21 +48,6 @@ public record ParsedSearch(
         SearchRequestParser.parseSearch(
             Json.MAPPER.writeValueAsBytes(marked), /* isDerived= */ true);
     return sumsStatistics ? search.withSummedStatistics() : search;
-  }
-
-  /**
-   * Describes a part of the search {@code json} that nodes of release 0.4.0 cannot parse. Unlike
-   * {@link SearchRequest#version5Syntax}, it covers the wrappers, which a stored query keeps.
-   */
-  public static @Nullable String findVersion5Syntax(byte[] json) {
-    List<SearchRequest> requests = new ArrayList<>();
-    SearchRequestParser.parseSearch(
-        json, /* isDerived= */ false, /* wrapperDepth= */ 0, requests::add);
-    return requests.stream()
-        .map(SearchRequest::version5Syntax)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns this search with {@code queries} in place of its {@link #moreLikeThisClauses}. */

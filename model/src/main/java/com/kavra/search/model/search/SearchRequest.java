@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * @param innerHits those of the nested queries in {@code query} and {@code postFilter}
  * @param namedQueries in the order of the request; one in an aggregation or a sort matches nothing
  * @param isDerived whether a node built it from a client's search, so that it may have more clauses
- * @param version5Syntax describes a part of its JSON that nodes of release 0.4.0 cannot parse
  */
 public record SearchRequest(
     SearchQuery query,
@@ -51,8 +50,7 @@ public record SearchRequest(
     List<InnerHitsRequest> innerHits,
     HitFields fields,
     List<NamedQuery> namedQueries,
-    boolean isDerived,
-    @Nullable String version5Syntax) {
+    boolean isDerived) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
 
@@ -114,7 +112,6 @@ public record SearchRequest(
         List.of(),
         HitFields.DEFAULT,
         List.of(),
-        false,
-        null);
+        false);
   }
 }

@@ -23,7 +23,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -97,12 +96,10 @@ public final class SearchRequestParser {
   }
 
   static ParsedSearch parseSearch(byte[] json, boolean isDerived) {
-    return parseSearch(json, isDerived, 0, _ -> {});
+    return parseSearch(json, isDerived, /* wrapperDepth= */ 0);
   }
 
-  /** Gives {@code requestHandler} the request before and after each expansion of its wrappers. */
-  static ParsedSearch parseSearch(
-      byte[] json, boolean isDerived, int wrapperDepth, Consumer<SearchRequest> requestHandler) {
+  private static ParsedSearch parseSearch(byte[] json, boolean isDerived, int wrapperDepth) {
     if (wrapperDepth > MAX_WRAPPER_DEPTH) {
       throw ILLEGAL_ARGUMENT.createException(
           "[wrapper] queries may be nested at most %d levels deep", MAX_WRAPPER_DEPTH);
@@ -129,14 +126,10 @@ public final class SearchRequestParser {
         };
     ParsedSearch search =
         isDerived ? JsonCursor.parseDerived(json, reader) : JsonCursor.parse(json, reader);
-    requestHandler.accept(search.request());
+
     return wrappers.isEmpty()
         ? search
-        : parseSearch(
-            WrappedQuery.unwrapQueries(json, wrappers),
-            isDerived,
-            wrapperDepth + 1,
-            requestHandler);
+        : parseSearch(WrappedQuery.unwrapQueries(json, wrappers), isDerived, wrapperDepth + 1);
   }
 
   /** Reads the options of {@code top_hits} or {@code inner_hits}, as a search without a query. */
@@ -147,7 +140,7 @@ public final class SearchRequestParser {
     parser.size = DEFAULT_INNER_SIZE;
     for (String key = cursor.firstField(); key != null; key = cursor.nextField()) {
       if (key.equals("explain")) {
-        cursor.readVersion5Constant("false");
+        cursor.readConstant("false");
       } else if (HIT_OPTIONS.contains(key)) {
         parser.readField(key);
       } else {
@@ -198,7 +191,7 @@ public final class SearchRequestParser {
     }
     checkCollapse();
     List<InnerHitsRequest> innerRequests = InnerHitsRequest.parseAll(innerHits);
-    innerRequests.forEach(inner -> cursor.requireVersion5(inner.options().version5Syntax()));
+
     return new SearchRequest(
         minScore == null ? query : SearchQuery.FunctionScore.requireScore(query, minScore),
         postFilter,
@@ -220,8 +213,7 @@ public final class SearchRequestParser {
         innerRequests,
         fields,
         List.copyOf(namedQueries),
-        isDerived,
-        cursor.findVersion5Syntax());
+        isDerived);
   }
 
   private void readField(String key) {

@@ -90,8 +90,8 @@ final class SuggestionParser {
       case "min_word_length" -> minWordLength = cursor.readInt(1, Integer.MAX_VALUE);
       case "max_term_freq" -> maxTermFrequency = cursor.readFloat();
       case "min_doc_freq" -> minDocumentFrequency = cursor.readFloat();
-      case "accuracy" -> cursor.readVersion5Constant("0.5");
-      case "string_distance" -> cursor.readVersion5Constant("internal");
+      case "accuracy" -> cursor.readConstant("0.5");
+      case "string_distance" -> cursor.readConstant("internal");
       case "sort" -> sortsByFrequency = cursor.readChoice("score", "frequency");
       default -> readCommonOption(key);
     }
@@ -105,9 +105,9 @@ final class SuggestionParser {
       case "max_errors" -> maxErrors = cursor.readFloat();
       case "real_word_error_likelihood" ->
           realWordLikelihood = Math.clamp(cursor.readFloat(), Float.MIN_NORMAL, 1);
-      case "separator" -> cursor.readVersion5Constant(" ");
-      case "force_unigrams" -> cursor.readVersion5Constant("true");
-      case "token_limit" -> cursor.readVersion5Constant("10");
+      case "separator" -> cursor.readConstant(" ");
+      case "force_unigrams" -> cursor.readConstant("true");
+      case "token_limit" -> cursor.readConstant("10");
       case "highlight" -> readOptions(this::readTag);
       case "direct_generator" -> {
         if (cursor.readList(this::readGenerator).size() > 1) {

@@ -79,7 +79,7 @@ class SearchRequestParserTest {
 
     assertThat(terms.order())
         .containsExactly(
-            new BucketOrder.Metric(List.of(0), Aggregation.MetricType.MAX, true, false),
+            new BucketOrder.Metric(List.of(0), Aggregation.MetricType.MAX, true),
             new BucketOrder.Key(false));
   }
 

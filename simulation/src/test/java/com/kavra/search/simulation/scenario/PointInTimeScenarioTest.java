@@ -9,9 +9,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.pointintime.PointInTimeSummary;
 import com.kavra.search.cluster.search.pointintime.PointInTimeTarget;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.search.ParsedSearch;
-import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.scheduler.memory.MemoryBudget;
@@ -149,18 +147,6 @@ final class PointInTimeScenarioTest {
     scenario.simulator.runFor(Duration.ofSeconds(15));
     assertThat(client.awaitStatus(startListing(isolated))).isEqualTo(503);
     assertThat(scenario.simulator.waitFor(startListing(other))).hasSize(1);
-  }
-
-  @Test
-  void isRefusedUntilTheUpgradeIsFinalized() {
-    scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V3));
-    SimulatedNode node = selectNode();
-    PointInTimeId id = new PointInTimeId(node.getId(), 1);
-
-    assertThat(new NodeClient(scenario.cluster, node).awaitStatus(startCreation(node)))
-        .isEqualTo(400);
-    assertThat(awaitStatus(node, new PointInTimeTarget(new PointInTimeReference(id, 0))))
-        .isEqualTo(400);
   }
 
   private SimulatedNode selectNode() {

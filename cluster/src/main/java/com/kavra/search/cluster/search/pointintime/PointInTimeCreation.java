@@ -46,7 +46,7 @@ record PointInTimeCreation(
 
   @Override
   public CompletableFuture<PointInTimeSummary> start(ReadScope scope, ClusterMap map) {
-    PointInTimeService.checkSupported(map);
+    map.checkJoined();
     scope.requirePromptRelease();
     return (target.needsLatestMap(map) ? scope.confirmLatestMap() : completedFuture(map))
         .thenCompose(

@@ -21,7 +21,6 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.serving.ViewSource;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
@@ -132,7 +131,7 @@ public final class PointInTimeService {
         .confirmLatestMap()
         .thenCompose(
             map -> {
-              checkSupported(map);
+              map.checkJoined();
               return Futures.collectAll(map.getNodes().stream().map(this::fetchSummaries).toList());
             })
         .thenApply(
@@ -166,7 +165,7 @@ public final class PointInTimeService {
    * search visits that node, so no later one succeeds.
    */
   public CompletableFuture<List<Boolean>> deletePointsInTime(List<PointInTimeId> ids) {
-    checkSupported(dispatcher.getMap());
+    dispatcher.getMap().checkJoined();
     Map<NodeId, CompletableFuture<Boolean>> confirmations = broadcastClose(new Close(ids, null));
     return Futures.collectAll(
         ids.stream()
@@ -179,7 +178,7 @@ public final class PointInTimeService {
    */
   public CompletableFuture<PointInTimeDefinition> resolveDefinition(
       ReadScope scope, ClusterMap map, PointInTimeReference reference) {
-    checkSupported(map);
+    map.checkJoined();
     PointInTimeId id = reference.id();
     CachedDefinition cached = definitions.getIfPresent(id);
     CompletableFuture<PointInTimeDefinition> pending =
@@ -235,10 +234,6 @@ public final class PointInTimeService {
     if (error.getType() == ErrorType.SEARCH_CONTEXT_MISSING) {
       broadcastClose(new Close(List.of(id), error.getMessage()));
     }
-  }
-
-  static void checkSupported(ClusterMap map) {
-    map.checkSupports(FeatureVersion.V4, "a point in time");
   }
 
   static <T> CompletableFuture<T> translateFailure(Throwable failure) {

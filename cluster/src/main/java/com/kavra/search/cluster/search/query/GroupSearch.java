@@ -37,14 +37,14 @@ public final class GroupSearch {
 
   /** Returns the search for the groups of {@code page}, the response to the search {@code json}. */
   public static ParsedSearch createSearch(byte[] json, SearchResponse page) {
-    return createSearch(json, listKeys(page), supportsVersion(page, FeatureVersion.V5));
+    return createSearch(json, listKeys(page));
   }
 
   /**
    * Returns the search for the groups with {@code keys} of the collapsed search {@code json}. It
    * needs no statistics beyond the {@link CompiledSearch#getStatisticsKeys} of that search.
    */
-  static ParsedSearch createSearch(byte[] json, List<SortValue> keys, boolean supportsVersion5) {
+  static ParsedSearch createSearch(byte[] json, List<SortValue> keys) {
     Collapse collapse = requireNonNull(SearchRequestParser.parse(json).collapse());
     JsonNode original = JsonCursor.parseDerived(json, RequestTrees::readObject);
     ObjectNode topHits = Json.MAPPER.createObjectNode();
@@ -81,10 +81,9 @@ public final class GroupSearch {
             .put("field", collapse.field())
             .put("size", MAX_BUCKET_COUNT)
             .set("include", values);
-    if (supportsVersion5) {
-      keyFilter.put("_normalized", true);
-      buckets.put("_lowest", true);
-    }
+
+    keyFilter.put("_normalized", true);
+    buckets.put("_lowest", true);
     body.withObject("/aggs/missing").set("aggs", topHits).set("filter", lacksKey);
     return ParsedSearch.parseDerived(body);
   }

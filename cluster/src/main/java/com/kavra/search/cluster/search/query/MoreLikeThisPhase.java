@@ -14,7 +14,6 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.similar.TermSelector;
 import com.kavra.search.engine.search.suggest.CountSource;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.query.MoreLikeThis;
@@ -52,12 +51,7 @@ record MoreLikeThisPhase(
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
           "a scroll or a by-query request does not support [more_like_this], whose terms would change between pages; use a point in time");
     }
-    plans.forEach(
-        plan ->
-            plan.index()
-                .schema()
-                .featureVersion()
-                .checkSupports(FeatureVersion.V4, "[more_like_this]"));
+
     return fetchExamples(target)
         .thenComposeAsync(
             sources ->

@@ -96,8 +96,7 @@ public record QueryRequest(
       long[] usedStatistics,
       IndexSchema schema,
       QueryMessages.GroupSelection groups) {
-    ParsedSearch search =
-        GroupSearch.createSearch(json, groups.keys(), /* supportsVersion5= */ true);
+    ParsedSearch search = GroupSearch.createSearch(json, groups.keys());
     CurrentTask.reserveMemory(Json.estimateParsedBytes(search.json()));
     CompiledSearch groupSearch =
         CompiledSearch.compile(

@@ -197,9 +197,8 @@ final class ResultPhases {
   private List<AggregationResult> reduceResolved(QueryResult resolved) {
     FeatureVersion version = computeMinFeatureVersion();
     needsSamples =
-        !context.samplesValues()
-            && version.isAtLeast(FeatureVersion.V5)
-            && ValueDistribution.needsSamples(resolved.aggregations());
+        !context.samplesValues() && ValueDistribution.needsSamples(resolved.aggregations());
+
     return merger.reduceAggregations(resolved, context.nowMillis(), version);
   }
 

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * engine/N/         the running engine's files, discarded at each start
  * imports/EXPORT/   partitions that are arriving, until a checkpoint covers them
  * exports/EXPORT/   partitions that are leaving, discarded at each start
- * replay-limit-N    the {@link ReplayLimit}
+ * replay-limit-N    the {@code ReplayLimit}
  * quarantined       present if the content differs from that of the majority
  * disputed          present while the replicas differ without a majority
  * copied            present from the copy of a peer's checkpoint until a comparison confirms it

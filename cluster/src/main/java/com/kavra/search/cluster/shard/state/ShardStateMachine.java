@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.ImmutableList;
+import com.kavra.search.cluster.shard.legacy.ReplayPolicy;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.EmptiedShard;
@@ -79,7 +80,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     this.fileExecutor = fileExecutor;
     prefetcher = new SourcePrefetcher(fileExecutor, this::acquireSnapshot);
     directory.prepareForOpen();
-    replayPolicy = new ReplayPolicy(directory, storedCommands);
+    replayPolicy = new ReplayPolicy(directory.root(), storedCommands);
     contentOpener =
         new ContentOpener(
             directory,
@@ -332,7 +333,7 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
     return ShardEntry.decodeVersion(command);
   }
 
-  /** Before its first finalization, a shard keeps the evidence that {@link ReplayLimit} needs. */
+  /** Before its first finalization, a shard keeps the evidence that {@link ReplayPolicy} needs. */
   @Override
   public FeatureVersion getMinRetainedVersion() {
     FeatureVersion version = getMetadata().getFeatureVersion();

@@ -5,7 +5,6 @@ import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.sort.SortPlan;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.geo.DistanceMeasure;
 import com.kavra.search.model.mapping.FieldMapping;
@@ -116,8 +115,7 @@ record AggregationCompiler(
       case Aggregation.Cardinality cardinality ->
           (plan, budget, _) -> new CardinalityAggregator(plan, cardinality.exactLimit(), budget);
       case Aggregation.Histogram histogram ->
-          (plan, budget, _) ->
-              new HistogramAggregator(plan, histogram, budget, queries.getFeatureVersion());
+          (plan, budget, _) -> new HistogramAggregator(plan, histogram, budget);
       case Aggregation.Range range ->
           (plan, budget, _) -> new RangeAggregator(plan, range, queries.getNowMillis(), budget);
       case Aggregation.Percentiles _ ->
@@ -190,9 +188,6 @@ record AggregationCompiler(
         && field.type() == FieldType.GEO_POINT
         && field.hasDocValues()
         && countsStoredValues(aggregation)) {
-      queries
-          .getFeatureVersion()
-          .checkSupports(FeatureVersion.V5, "counting the values of a geo_point");
       return FieldValues.resolveEncodedPoints(field);
     }
     FieldValues values =

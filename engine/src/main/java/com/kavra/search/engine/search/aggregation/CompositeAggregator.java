@@ -98,15 +98,14 @@ final class CompositeAggregator extends BucketAggregator {
     for (CompositeSource source : definition.sources()) {
       FieldValues values =
           CompositeColumn.resolveValues(source, fields.apply(source.field()), version);
-      boolean isMixed = version.isAtLeast(FeatureVersion.V5) && hasMixedTypes.test(values.field());
+      boolean isMixed = hasMixedTypes.test(values.field());
       columnFactories.add(() -> new CompositeColumn(source, values, isMixed));
       if (!definition.after().isEmpty()) {
         afterValues.add(
             columnFactories
                 .getLast()
                 .get()
-                .parseKey(
-                    definition.after().get(afterValues.size()), definition, version, nowMillis));
+                .parseKey(definition.after().get(afterValues.size()), definition, nowMillis));
       }
     }
     SortValue afterKey = afterValues.isEmpty() ? null : new SortValue.OfTuple(afterValues);

@@ -69,25 +69,20 @@ final class CompositeColumn {
   }
 
   /** Returns the key that {@code after} names, or throws a 400. */
-  SortValue parseKey(
-      @Nullable Scalar after, Aggregation aggregation, FeatureVersion version, long nowMillis) {
+  SortValue parseKey(@Nullable Scalar after, Aggregation aggregation, long nowMillis) {
     boolean isDate = values.format().kind() == ValueFormat.Kind.DATE;
-    if (version.isAtLeast(FeatureVersion.V5)
-        && !isDate
+    if (!isDate
         && !values.isUnmapped()
         && !values.field().type().hasTerms()
         && after instanceof Scalar.Text text) {
-      return parseKey(parseNumber(text), aggregation, nowMillis);
+      return parseScalarKey(parseNumber(text), aggregation, nowMillis);
     }
-    return parseKey(
-        after != null && isDate && version.isAtLeast(FeatureVersion.V5)
-            ? restoreJsonType(after)
-            : after,
-        aggregation,
-        nowMillis);
+    return parseScalarKey(
+        after != null && isDate ? restoreJsonType(after) : after, aggregation, nowMillis);
   }
 
-  private SortValue parseKey(@Nullable Scalar after, Aggregation aggregation, long nowMillis) {
+  private SortValue parseScalarKey(
+      @Nullable Scalar after, Aggregation aggregation, long nowMillis) {
     if (after == null) {
       return new SortValue.Missing();
     }
@@ -196,9 +191,7 @@ final class CompositeColumn {
       case CompositeSource.Grouping.Terms _ ->
           value -> hasDoubleKeys ? FieldMapping.encodeDouble(field.decodeValue(value)) : value;
       case CompositeSource.Grouping.Histogram(double interval) -> {
-        // No earlier version has composite aggregations.
-        HistogramRounding rounding =
-            new HistogramRounding(values, interval, /* offset= */ 0, FeatureVersion.V4);
+        HistogramRounding rounding = new HistogramRounding(values, interval, /* offset= */ 0);
         yield value -> FieldMapping.encodeDouble(rounding.countIntervals(value) * interval);
       }
       case CompositeSource.Grouping.DateHistogram dates ->

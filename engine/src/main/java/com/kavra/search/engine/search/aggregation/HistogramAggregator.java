@@ -2,7 +2,6 @@ package com.kavra.search.engine.search.aggregation;
 
 import com.kavra.search.engine.search.result.PartialAggregation;
 import com.kavra.search.engine.search.result.SortValue;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.search.Aggregation;
 
 /** Keys a value by the number of whole intervals from the offset. */
@@ -11,15 +10,10 @@ final class HistogramAggregator extends KeyedAggregator {
   private final LongKeys keys = new LongKeys();
   private final HistogramRounding rounding;
 
-  HistogramAggregator(
-      AggregationPlan plan,
-      Aggregation.Histogram definition,
-      BucketBudget budget,
-      FeatureVersion version) {
+  HistogramAggregator(AggregationPlan plan, Aggregation.Histogram definition, BucketBudget budget) {
     super(plan, budget);
     this.definition = definition;
-    rounding =
-        new HistogramRounding(plan.values(), definition.interval(), definition.offset(), version);
+    rounding = new HistogramRounding(plan.values(), definition.interval(), definition.offset());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package com.kavra.search.engine.search.aggregation;
 
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import java.math.BigDecimal;
@@ -17,20 +16,19 @@ final class HistogramRounding {
   private final double interval;
   private final double offset;
 
-  HistogramRounding(FieldValues values, double interval, double offset, FeatureVersion version) {
+  HistogramRounding(FieldValues values, double interval, double offset) {
     this.values = values;
     this.requestedInterval = interval;
     this.requestedOffset = offset;
     FieldMapping field = values.storedField();
-    this.usesEncodedUnits =
-        field.type() == FieldType.SCALED_FLOAT && version.isAtLeast(FeatureVersion.V4);
+    this.usesEncodedUnits = field.type() == FieldType.SCALED_FLOAT;
     this.interval = usesEncodedUnits ? toEncodedUnits(interval, field) : interval;
     this.offset = usesEncodedUnits ? toEncodedUnits(offset, field) : offset;
   }
 
   /** Returns the number of whole intervals from the offset to the encoded {@code value}. */
   double countIntervals(long value) {
-    double number = usesEncodedUnits ? readEncodedUnits(value) : decodeValue(value);
+    double number = usesEncodedUnits ? readEncodedUnits(value) : values.field().decodeValue(value);
     boolean roundsBounds =
         usesEncodedUnits && interval >= 1 && Math.rint(number) == number && Math.ulp(number) < 1;
     // Adding 0 turns -0 into 0.
@@ -58,15 +56,6 @@ final class HistogramRounding {
     double number = values.field().decodeValue(value);
     double units = number * values.storedField().getScalingFactor();
     return values.storedField().roundToPrecision(number) == number ? Math.rint(units) : units;
-  }
-
-  private double decodeValue(long value) {
-    FieldMapping field = values.field();
-    double number = field.decodeValue(value);
-    // Version 3 takes the higher of the quotient and OpenSearch's product with the inverse.
-    return field.type() == FieldType.SCALED_FLOAT
-        ? Math.max(number, value * (1 / field.getScalingFactor()))
-        : number;
   }
 
   private static double toEncodedUnits(double number, FieldMapping field) {

@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.plan;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.query.Fuzziness;
 import java.util.List;
@@ -54,11 +53,7 @@ final class FuzzyWordCompiler {
    * equally many. The weight is that of the most frequent expansion in {@code blendedFields}, so
    * that neither a misspelled query nor a misspelled document counts as rare.
    */
-  QueryPlan compileWeighted(
-      WeightTable weights, List<String> blendedFields, FeatureVersion featureVersion) {
-    if (!featureVersion.isAtLeast(FeatureVersion.V4)) {
-      return compileWithOverlappingScores(weights, blendedFields);
-    }
+  QueryPlan compileWeighted(WeightTable weights, List<String> blendedFields) {
     return combineClauses(
         editCount ->
             new QueryPlan.Weighted(
@@ -69,22 +64,6 @@ final class FuzzyWordCompiler {
                     pattern,
                     boost.factor() / SCORE_RANGE_COUNT,
                     /* baseFactor= */ SCORE_RANGE_COUNT - 1 - editCount)));
-  }
-
-  /** Scores as nodes of feature version 3 do, which may answer for other shards of the search. */
-  private QueryPlan compileWithOverlappingScores(WeightTable weights, List<String> blendedFields) {
-    return combineClauses(
-        editCount ->
-            new QueryPlan.Weighted(
-                editCount == 0
-                    ? createKey(0)
-                    : new PostingsKey.TermSum(field.name(), pattern.withMaxEdits(editCount)),
-                weights.addFuzzyWeight(
-                    field.name(),
-                    blendedFields,
-                    pattern,
-                    applySimilarity(editCount).factor(),
-                    /* baseFactor= */ 0)));
   }
 
   private QueryPlan combineClauses(IntFunction<QueryPlan> clauseFactory) {

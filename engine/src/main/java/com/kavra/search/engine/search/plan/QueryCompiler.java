@@ -166,8 +166,7 @@ public final class QueryCompiler {
       case SearchQuery.SimpleQueryString text ->
           new SimpleQueryExpander(text, mapping, texts).compileText(this, boost);
       case SearchQuery.QueryString text ->
-          new QueryStringExpander(text, mapping, texts, getFeatureVersion())
-              .compileText(this, boost);
+          new QueryStringExpander(text, mapping, texts).compileText(this, boost);
       case SearchQuery.Regexp regexp -> boost.scoreConstantly(values.compileRegexp(regexp));
       case SearchQuery.Fuzzy fuzzy -> texts.compileFuzzy(fuzzy, boost);
       case SearchQuery.Term term -> values.compileTerm(term, boost);
@@ -197,7 +196,6 @@ public final class QueryCompiler {
    * ignoresUnmapped}. Otherwise throws a 400.
    */
   public @Nullable FieldMapping findPointField(String name, boolean ignoresUnmapped) {
-    schema.featureVersion().checkSupports(FeatureVersion.V4, "a search by location");
     FieldMapping field = mapping.findField(name);
     if (field == null ? !ignoresUnmapped : field.type() != FieldType.GEO_POINT) {
       throw ErrorType.INVALID_QUERY.createException(
@@ -315,10 +313,7 @@ public final class QueryCompiler {
                 List.of())
             : compile(query.query(), innerBoost);
     if (!functions.isEmpty()) {
-      return new QueryPlan.Rescored(
-          inner,
-          functions,
-          schema.featureVersion().isAtLeast(FeatureVersion.V5) ? query.simplifyScoreMode() : query);
+      return new QueryPlan.Rescored(inner, functions, query.simplifyScoreMode());
     }
     // Without a function, boost_mode and max_boost have nothing to apply to.
     return query.minScore() == null

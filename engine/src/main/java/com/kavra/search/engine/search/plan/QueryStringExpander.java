@@ -8,7 +8,6 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.kavra.search.engine.analysis.PatternNormalizer;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.RequestStrings;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
@@ -45,7 +44,7 @@ final class QueryStringExpander extends QueryParser {
   private static final int MAX_PATTERN_LENGTH = 1000;
 
   private final SearchQuery.QueryString query;
-  private final FeatureVersion version;
+
   private final OperandBuilder operands;
   private final Map<FieldMapping, Float> defaultFields;
 
@@ -55,13 +54,9 @@ final class QueryStringExpander extends QueryParser {
   /** The query of several adjacent terms that the parser is about to add. */
   private @Nullable BooleanQuery joinedTerms;
 
-  QueryStringExpander(
-      SearchQuery.QueryString query,
-      Mapping mapping,
-      TextQueryCompiler texts,
-      FeatureVersion version) {
+  QueryStringExpander(SearchQuery.QueryString query, Mapping mapping, TextQueryCompiler texts) {
     super(null, null);
-    this.version = version;
+
     this.query = query;
     operands = new OperandBuilder(query.words(), query.quoteFieldSuffix(), mapping, texts);
     defaultFields = operands.resolveFields(query.words().fields());
@@ -112,10 +107,7 @@ final class QueryStringExpander extends QueryParser {
     MultiMatchType type = query.words().type();
     boolean isPhrase = type == MultiMatchType.PHRASE || type == MultiMatchType.PHRASE_PREFIX;
     Query match = matchText(fieldName, text, /* isQuoted= */ false, isPhrase ? getPhraseSlop() : 0);
-    if (version.isAtLeast(FeatureVersion.V5)
-        && match instanceof BooleanQuery words
-        && text.contains(" ")
-        && splitTerms(text).size() > 1) {
+    if (match instanceof BooleanQuery words && text.contains(" ") && splitTerms(text).size() > 1) {
       joinedTerms = words;
     }
     return match;

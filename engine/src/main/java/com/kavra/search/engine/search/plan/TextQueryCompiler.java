@@ -380,7 +380,7 @@ final class TextQueryCompiler {
     }
     FuzzyWordCompiler word = new FuzzyWordCompiler(field, term, fuzziness, target.boost());
     return isWeighted(target)
-        ? word.compileWeighted(weights, listBlendedFields(matching), featureVersion)
+        ? word.compileWeighted(weights, listBlendedFields(matching))
         : word.compileConstant();
   }
 

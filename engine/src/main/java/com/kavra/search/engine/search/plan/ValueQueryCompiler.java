@@ -45,7 +45,6 @@ final class ValueQueryCompiler {
   private final WeightTable weights;
   private final ClauseCounter clauses;
   private final long nowMillis;
-  private final boolean searchesShingles;
 
   ValueQueryCompiler(
       IndexSchema schema, WeightTable weights, ClauseCounter clauses, long nowMillis) {
@@ -55,7 +54,6 @@ final class ValueQueryCompiler {
     this.weights = weights;
     this.clauses = clauses;
     this.nowMillis = nowMillis;
-    this.searchesShingles = schema.featureVersion().isAtLeast(FeatureVersion.V5);
   }
 
   /** Returns the field, or null if it is not mapped. Throws a 400 if it cannot be searched. */
@@ -184,7 +182,7 @@ final class ValueQueryCompiler {
     Function<String, Glob> parser = text -> Glob.fromLiteral(text, true, ignoresCase);
     QueryPlan plan = compileGlob("prefix", fieldName, prefix, parser);
     FieldMapping field = mapping.findField(fieldName);
-    if (field == null || !searchesShingles || !prefix.contains(" ")) {
+    if (field == null || !prefix.contains(" ")) {
       return plan;
     }
     List<QueryPlan> alternatives = new ArrayList<>(List.of(plan));

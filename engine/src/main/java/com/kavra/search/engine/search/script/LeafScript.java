@@ -31,7 +31,6 @@ public final class LeafScript {
   /** Compiles {@code request} for an index, or throws a 400. */
   public static SearchScript compileScript(
       ScriptRequest request, Mapping mapping, FeatureVersion version) {
-    version.checkSupports(FeatureVersion.V4, "a script in a search");
     SearchScript script = new SearchScript(request, mapping, version, CurrentTask::pollPreemption);
     CurrentTask.reserveMemory(script.estimateMemoryBytes());
     return script;

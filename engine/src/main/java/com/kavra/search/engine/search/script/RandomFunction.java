@@ -8,7 +8,6 @@ import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.query.DocumentFunction;
@@ -29,7 +28,6 @@ record RandomFunction(long seed, @Nullable FieldMapping field) implements Comput
 
   static RandomFunction compile(
       DocumentFunction.RandomScore function, IndexSchema schema, long nowMillis) {
-    schema.featureVersion().checkSupports(FeatureVersion.V4, "[random_score]");
     FieldMapping field =
         function.field() == null ? null : schema.mapping().findField(function.field());
     if (function.field() != null && (field == null || !field.hasDocValues())) {

@@ -12,7 +12,6 @@ import com.kavra.search.engine.analysis.TextAnalyzer;
 import com.kavra.search.engine.analysis.Token;
 import com.kavra.search.engine.search.plan.AuxiliaryFields;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -143,9 +142,7 @@ final class ExampleTerms {
     if (query.analyzer() != null) {
       return analyzers.getAnalyzer(query.analyzer());
     }
-    if (!schema.featureVersion().isAtLeast(FeatureVersion.V5)) {
-      return analyzers.getIndexAnalyzer(field);
-    }
+
     // As in OpenSearch, the first field decides even if it is unmapped or not indexed.
     for (String name : query.fields()) {
       FieldMapping first = schema.mapping().findField(name);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.kavra.search.engine.search.plan.StatisticsKey;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
@@ -63,7 +62,7 @@ public final class TermSelector {
 
   private final MoreLikeThis query;
   private final @Nullable String name;
-  private final boolean isVersion5;
+
   private final List<Candidates> candidates = new ArrayList<>();
   private final List<StatisticsKey> keys = new ArrayList<>();
 
@@ -74,7 +73,7 @@ public final class TermSelector {
       Function<MoreLikeThis.Reference, List<byte[]>> sourceFinder) {
     query = clause.query();
     name = clause.name();
-    isVersion5 = schema.featureVersion().isAtLeast(FeatureVersion.V5);
+
     ExampleTerms examples = new ExampleTerms(query, schema, sourceFinder);
     Map<FieldMapping, Multiset<String>> excluded = examples.countTerms(query.unlike());
     query.like().stream()
@@ -87,9 +86,7 @@ public final class TermSelector {
                         (field, terms) -> {
                           terms.removeAll(requireNonNull(excluded.get(field)));
                           addCandidates(
-                              isText,
-                              isText && isVersion5 ? examples.getFields() : List.of(field),
-                              terms);
+                              isText, isText ? examples.getFields() : List.of(field), terms);
                         }));
   }
 
@@ -173,9 +170,8 @@ public final class TermSelector {
       Candidates source, long[] statistics, long indexDocumentCount, ArrayNode clauses) {
     long firstFieldDocumentCount = statistics[source.firstKeyIndex()];
     long corpusSize = Math.max(firstFieldDocumentCount, indexDocumentCount);
-    // Before feature version 5 the size of the index is an estimate, and must not select terms.
-    List<ScoredTerm> terms =
-        selectTerms(source, statistics, isVersion5 ? corpusSize : firstFieldDocumentCount);
+
+    List<ScoredTerm> terms = selectTerms(source, statistics, corpusSize);
     double minScore =
         terms.stream().mapToDouble(term -> term.computeScore(corpusSize)).min().orElse(1);
     for (ScoredTerm term : terms) {

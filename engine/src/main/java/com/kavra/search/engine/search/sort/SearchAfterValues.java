@@ -20,7 +20,7 @@ final class SearchAfterValues {
 
   /** Throws an {@link IllegalArgumentException} if {@code value} is invalid or ambiguous. */
   static SortValue parseValue(SortColumn column, @Nullable Scalar value, FeatureVersion version) {
-    if (value == null || !version.isAtLeast(FeatureVersion.V5)) {
+    if (value == null) {
       return column.parseValue(value);
     }
     SortValue parsed;

@@ -5,7 +5,6 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -148,8 +147,7 @@ public record SortPlan(
       case SortKey.Field fieldKey -> {
         FieldMapping field = resolveField(fieldKey, compiler.getMapping());
         field.checkSortable();
-        boolean isMixed =
-            compiler.getFeatureVersion().isAtLeast(FeatureVersion.V5) && hasMixedTypes.test(field);
+        boolean isMixed = hasMixedTypes.test(field);
         yield fieldKey.nested() == null && fieldKey.mode().isExtreme()
             ? FieldSortColumn.create(field, fieldKey, isMixed)
             : CombinedSortColumn.compile(field, fieldKey, isMixed, compiler);

@@ -8,6 +8,7 @@ import com.kavra.search.engine.column.VersionedArray;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.legacy.SegmentUpgrader;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.segment.DocumentSelection;
@@ -185,6 +186,7 @@ final class LeafLoader {
         return BufferChunk.load(workingDirectory, files);
       }
       runner.runAllReads(listVerifications(files));
+      SegmentUpgrader.upgradeFiles(workingDirectory, files);
       return Segment.open(workingDirectory, files);
     } catch (IOException | RuntimeException e) {
       workingDirectory.delete(files);

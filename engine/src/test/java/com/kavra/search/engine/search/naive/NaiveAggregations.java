@@ -178,7 +178,7 @@ public final class NaiveAggregations {
                     sign > 0
                         ? Comparator.<SortValue>naturalOrder()
                         : Comparator.<SortValue>reverseOrder());
-            case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _, _, _) ->
+            case BucketOrder.Metric(List<Integer> path, Aggregation.MetricType type, _, _) ->
                 order.thenComparingDouble(
                     key ->
                         sign

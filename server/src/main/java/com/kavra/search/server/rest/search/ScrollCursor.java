@@ -6,7 +6,6 @@ import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.search.ParsedSearch;
@@ -275,11 +274,7 @@ record ScrollCursor(
             shownKeyIndexes,
             count,
             laterHits,
-            Iterables.all(
-                    response.indices(),
-                    index -> index.schema().featureVersion().isAtLeast(FeatureVersion.V4))
-                ? nowMillis
-                : null,
+            nowMillis,
             pointInTimeId,
             progress));
   }

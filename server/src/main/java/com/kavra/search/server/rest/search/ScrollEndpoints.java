@@ -75,7 +75,7 @@ final class ScrollEndpoints {
   }
 
   private ScrollPager createPager(RestRequest request) {
-    return new ScrollPager(request, mapSource, coordinator, pointsInTime);
+    return new ScrollPager(request, coordinator, pointsInTime);
   }
 
   private CompletableFuture<RestResponse> continueScroll(RestRequest request) {

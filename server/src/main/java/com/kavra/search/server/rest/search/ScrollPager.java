@@ -3,14 +3,12 @@ package com.kavra.search.server.rest.search;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.cluster.search.pointintime.PointInTimeTarget;
 import com.kavra.search.model.ErrorType;
-import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.search.PointInTimeId;
 import com.kavra.search.model.search.PointInTimeReference;
@@ -31,10 +29,8 @@ import java.util.concurrent.CompletableFuture;
  * that page also returns all remaining hits, and a new point in time keeps them from growing.
  */
 record ScrollPager(
-    RestRequest request,
-    ClusterMapSource mapSource,
-    SearchCoordinator coordinator,
-    PointInTimeService pointsInTime) {
+    RestRequest request, SearchCoordinator coordinator, PointInTimeService pointsInTime) {
+
   /** The hits of one search for those after the total, unless the window is smaller. */
   private static final int REMAINDER_BATCH_SIZE = 1000;
 
@@ -80,8 +76,7 @@ record ScrollPager(
 
   private boolean needsPointInTime(Page firstPage) {
     return !FixedOrderScroll.isNeeded(firstPage.search().request().sort())
-        && firstPage.next().totalHitCount() > firstPage.response().hits().size()
-        && mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V5);
+        && firstPage.next().totalHitCount() > firstPage.response().hits().size();
   }
 
   /**

@@ -1,5 +1,5 @@
 /** Migrates the logs that releases up to 0.3.0 wrote with {@code replication.log=ratis}. */
 @NullMarked
-package com.kavra.search.replication.ratis;
+package com.kavra.search.replication.legacy;
 
 import org.jspecify.annotations.NullMarked;

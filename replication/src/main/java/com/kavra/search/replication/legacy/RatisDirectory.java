@@ -1,4 +1,4 @@
-package com.kavra.search.replication.ratis;
+package com.kavra.search.replication.legacy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,8 +1,11 @@
-package com.kavra.search.cluster.shard.state;
+package com.kavra.search.cluster.shard.legacy;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.StoredCommands;
+import com.kavra.search.replication.files.DurableFiles;
+import com.kavra.search.replication.group.state.GroupContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,13 +36,13 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
   private static final String MARKER_PREFIX = "replay-limit-";
 
   /** Returns the stored limit, or derives it from {@code commands} and stores it. Blocks. */
-  static ReplayLimit loadOrCreate(ShardDirectory directory, StoredCommands commands) {
-    List<String> names = ShardDirectory.listNames(directory.root());
+  static ReplayLimit loadOrCreate(Path directory, StoredCommands commands) {
+    List<String> names = listNames(directory);
     if (names.contains(NO_ENTRIES_MARKER)) {
       return NO_ENTRIES;
     }
-    if (Files.notExists(directory.getLogDirectory())) {
-      createMarker(directory.root(), NO_ENTRIES_MARKER);
+    if (Files.notExists(GroupContext.getLogDirectory(directory))) {
+      createMarker(directory, NO_ENTRIES_MARKER);
       return NO_ENTRIES;
     }
     for (String name : names) {
@@ -54,11 +57,11 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
     commands.forEachCommand(
         (command, index) -> lastIndexes.put(ShardEntry.decodeVersion(command), index));
     if (lastIndexes.isEmpty()) {
-      createMarker(directory.root(), NO_COMMANDS_MARKER);
+      createMarker(directory, NO_COMMANDS_MARKER);
       return NO_COMMANDS;
     }
     long lastVersion2Index = computeLastVersion2Index(lastIndexes);
-    createMarker(directory.root(), MARKER_PREFIX + lastVersion2Index);
+    createMarker(directory, MARKER_PREFIX + lastVersion2Index);
     return createForIndex(lastVersion2Index);
   }
 
@@ -67,11 +70,11 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
   }
 
   /** Stores and returns the limit on top of an entry of version 1. Blocks if it changes. */
-  ReplayLimit storeForVersion1Entry(ShardDirectory directory) {
+  ReplayLimit storeForVersion1Entry(Path directory) {
     if (!equals(NO_COMMANDS)) {
       return this;
     }
-    createMarker(directory.root(), MARKER_PREFIX + 0);
+    createMarker(directory, MARKER_PREFIX + 0);
     return createForIndex(0);
   }
 
@@ -91,11 +94,11 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
    * Stores and returns the limit on top of a peer's checkpoint, about which the local log is no
    * evidence. Blocks.
    */
-  ReplayLimit storeForPeerCheckpoint(ShardDirectory directory) {
+  ReplayLimit storeForPeerCheckpoint(Path directory) {
     if (equals(NO_ENTRIES) || lastVersion2Index == Long.MAX_VALUE) {
       return this;
     }
-    createMarker(directory.root(), NO_ENTRIES_MARKER);
+    createMarker(directory, NO_ENTRIES_MARKER);
     return NO_ENTRIES;
   }
 
@@ -109,9 +112,18 @@ record ReplayLimit(boolean allowsVersion1, long lastVersion2Index, boolean isWai
   private static void createMarker(Path directory, String name) {
     try {
       Files.write(directory.resolve(name), new byte[0]);
+      DurableFiles.syncDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ShardDirectory.syncDirectory(directory);
+  }
+
+  private static List<String> listNames(Path directory) {
+    try {
+      return Lists.transform(
+          DurableFiles.listDirectory(directory), path -> String.valueOf(path.getFileName()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -1,23 +1,24 @@
-package com.kavra.search.cluster.shard.state;
+package com.kavra.search.cluster.shard.legacy;
 
 import com.google.common.collect.Iterators;
 import com.kavra.search.cluster.shard.protocol.ShardEntry;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.StoredCommands;
+import java.nio.file.Path;
 import java.util.Iterator;
 
 /**
  * Decides whether, and by which rules, a replica applies the entries of releases 0.1.0 and 0.2.0.
  * Confined to the writer thread, except for {@link #recordPeerCheckpoint}.
  */
-final class ReplayPolicy {
-  private final ShardDirectory directory;
+public final class ReplayPolicy {
+  private final Path directory;
   private volatile ReplayLimit replayLimit;
   private boolean isReplayLimitWaived;
   private boolean wasReplayedByRelease2;
 
   /** Blocks. */
-  ReplayPolicy(ShardDirectory directory, StoredCommands storedCommands) {
+  public ReplayPolicy(Path directory, StoredCommands storedCommands) {
     this.directory = directory;
     replayLimit = ReplayLimit.loadOrCreate(directory, storedCommands);
   }
@@ -26,7 +27,7 @@ final class ReplayPolicy {
    * If this replica has committed entries of release 0.2.0, they followed its replay of those of
    * version 1.
    */
-  boolean prepareReplay(Iterator<byte[]> commands) {
+  public boolean prepareReplay(Iterator<byte[]> commands) {
     if (!replayLimit.hasFollowedRelease2()) {
       return true;
     }
@@ -40,7 +41,7 @@ final class ReplayPolicy {
   }
 
   /** A replica that followed release 0.2.0 can continue as it would have under that release. */
-  boolean tryWaiveLimit() {
+  public boolean tryWaiveLimit() {
     if (isReplayLimitWaived || !replayLimit.isWaivable()) {
       return false;
     }
@@ -48,13 +49,13 @@ final class ReplayPolicy {
     return true;
   }
 
-  boolean allowsEntry(long index, FeatureVersion version) {
+  public boolean allowsEntry(long index, FeatureVersion version) {
     return replayLimit.allowsEntry(index, version)
         || (isReplayLimitWaived && replayLimit.isWaivable());
   }
 
   /** Records that {@code entry} is applied next, and returns it with the rules to use. */
-  ShardEntry prepareEntry(ShardEntry entry) {
+  public ShardEntry prepareEntry(ShardEntry entry) {
     if (entry.version() != FeatureVersion.V1) {
       return entry;
     }
@@ -63,7 +64,7 @@ final class ReplayPolicy {
   }
 
   /** Blocks. */
-  void recordPeerCheckpoint() {
+  public void recordPeerCheckpoint() {
     replayLimit = replayLimit.storeForPeerCheckpoint(directory);
   }
 }

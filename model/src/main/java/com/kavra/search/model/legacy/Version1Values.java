@@ -1,4 +1,4 @@
-package com.kavra.search.model.mapping;
+package com.kavra.search.model.legacy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.time.temporal.ChronoField.DAY_OF_MONTH;
@@ -14,6 +14,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
+import com.kavra.search.model.mapping.DateFormat;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.NamedDateFormats;
 import java.time.DateTimeException;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;

@@ -1,4 +1,4 @@
-package com.kavra.search.engine.segment;
+package com.kavra.search.engine.legacy;
 
 import static com.kavra.search.engine.segment.SegmentMetadata.DOCUMENTS_EXTENSION;
 import static com.kavra.search.engine.segment.SegmentMetadata.DOCUMENTS_FORMAT;
@@ -10,7 +10,13 @@ import com.google.common.io.Closer;
 import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.segment.CheckedLongs;
+import com.kavra.search.engine.segment.DocumentPartitions;
+import com.kavra.search.engine.segment.DocumentRow;
 import com.kavra.search.engine.segment.DocumentRow.StoredRecord;
+import com.kavra.search.engine.segment.MappedFile;
+import com.kavra.search.engine.segment.RowLayout;
+import com.kavra.search.engine.segment.SegmentMetadata;
 import com.kavra.search.engine.source.SourceDictionary;
 import com.kavra.search.model.codec.Crc32c;
 import java.io.IOException;
@@ -29,9 +35,9 @@ import org.apache.lucene.store.Directory;
  * no checksums for rows and records, when the segment is opened. The checkpoint keeps its own links
  * to the old files. Used once, by one thread.
  */
-final class SegmentUpgrader {
+public final class SegmentUpgrader {
   /** The version in the headers of both files. */
-  static final int OLD_VERSION = 3;
+  private static final int OLD_VERSION = SegmentMetadata.OLDEST_VERSION;
 
   private static final FileFormat OLD_DOCUMENTS_FORMAT =
       new FileFormat(DOCUMENTS_FORMAT.name(), OLD_VERSION);
@@ -80,8 +86,15 @@ final class SegmentUpgrader {
     }
   }
 
-  /** Replaces the two files in the working directory if they have the old version. */
-  static void upgradeFiles(WorkingDirectory workingDirectory, LeafFiles files) throws IOException {
+  /** Replaces the segment's files in the working directory that have an old version. */
+  public static void upgradeFiles(WorkingDirectory workingDirectory, LeafFiles files)
+      throws IOException {
+    upgradeDocuments(workingDirectory, files);
+    PostingsUpgrader.upgradeFiles(workingDirectory.getDirectory(), files.baseName());
+  }
+
+  private static void upgradeDocuments(WorkingDirectory workingDirectory, LeafFiles files)
+      throws IOException {
     Directory directory = workingDirectory.getDirectory();
     String metadataName = files.getFileName(METADATA_EXTENSION);
     if (METADATA_FORMAT.readVersioned(

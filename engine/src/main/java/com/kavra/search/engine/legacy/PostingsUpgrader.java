@@ -1,6 +1,11 @@
-package com.kavra.search.engine.postings;
+package com.kavra.search.engine.legacy;
 
 import com.kavra.search.engine.io.FileFormat;
+import com.kavra.search.engine.postings.EncodedTerms;
+import com.kavra.search.engine.postings.OutputField;
+import com.kavra.search.engine.postings.PostingsBuffer;
+import com.kavra.search.engine.postings.PostingsWriter;
+import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.postings.file.PackedInts;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -130,23 +135,37 @@ final class PostingsUpgrader {
 
   private PostingsBuffer readPostings(OldField field, int size) throws IOException {
     PostingsBuffer buffer = new PostingsBuffer(field.hasPositions);
-    buffer.size = size;
+    buffer.reserveDocuments(size);
     if (!field.hasPositions) {
-      buffer.documents = readSet(field, size);
+      int[] documents = readSet(field, size);
+      for (int rank = 0; rank < size; rank++) {
+        buffer.appendDocument(documents[rank], /* firstPosition= */ 0);
+      }
       return buffer;
     }
     int positionBits = postings.readByte();
-    buffer.repeatingCount = readVarInt(postings);
-    int laterCount = buffer.repeatingCount > 0 ? readVarInt(postings) : 0;
+    int repeatingCount = readVarInt(postings);
+    int laterCount = repeatingCount > 0 ? readVarInt(postings) : 0;
     skipTiers(field, size);
-    buffer.documents = readSet(field, size);
-    if (buffer.repeatingCount > 0) {
-      buffer.repeatingDocuments = readSet(field, buffer.repeatingCount);
-      buffer.laterStarts =
-          readPacked(buffer.repeatingCount + 1, PackedInts.computeBitWidth(laterCount));
-      buffer.laterPositions = readPacked(laterCount, positionBits);
+    int[] documents = readSet(field, size);
+    int[] repeatingDocuments = {};
+    int[] laterStarts = {};
+    int[] laterPositions = {};
+    if (repeatingCount > 0) {
+      repeatingDocuments = readSet(field, repeatingCount);
+      laterStarts = readPacked(repeatingCount + 1, PackedInts.computeBitWidth(laterCount));
+      laterPositions = readPacked(laterCount, positionBits);
     }
-    buffer.firstPositions = readPacked(size, positionBits);
+    int[] firstPositions = readPacked(size, positionBits);
+    for (int rank = 0, repeatRank = 0; rank < size; rank++) {
+      buffer.appendDocument(documents[rank], firstPositions[rank]);
+      if (repeatRank < repeatingCount && repeatingDocuments[repeatRank] == documents[rank]) {
+        int start = laterStarts[repeatRank++];
+        for (int i = start; i < laterStarts[repeatRank]; i++) {
+          buffer.appendLaterPosition(laterPositions[i], /* isSecond= */ i == start);
+        }
+      }
+    }
     return buffer;
   }
 

@@ -1,0 +1,5 @@
+/** Rewrites the segment files of earlier releases when a checkpoint or snapshot is loaded. */
+@NullMarked
+package com.kavra.search.engine.legacy;
+
+import org.jspecify.annotations.NullMarked;
