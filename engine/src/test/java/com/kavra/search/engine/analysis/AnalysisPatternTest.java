@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.RegularExpressions;
-import com.kavra.search.model.mapping.AnalysisSettings;
-import com.kavra.search.model.mapping.IndexSchema;
-import com.kavra.search.model.mapping.IndexSettings;
-import com.kavra.search.model.mapping.MappingParser;
 import com.kavra.search.testing.SmallHeapProcess;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -19,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class AnalysisPatternTest {
@@ -202,12 +197,5 @@ final class AnalysisPatternTest {
       System.gc();
       return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
-  }
-
-  private static IndexSchema createSchema(ObjectNode mapping, ObjectNode settings) {
-    return new IndexSchema(
-        1,
-        MappingParser.parse(mapping),
-        AnalysisSettings.EMPTY.merge(IndexSettings.parse(settings)));
   }
 }
