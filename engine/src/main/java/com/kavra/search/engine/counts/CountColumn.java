@@ -31,6 +31,9 @@ final class CountColumn {
   private final long firstVersion;
   private volatile long[] words;
 
+  /** The entries below this have been offered to a fill. Guarded by the claim of the fill. */
+  private int nextFilledEntry;
+
   /** Creates a column whose counts are unknown, for the snapshots from the log's position on. */
   CountColumn(CountLog log, int entryCount) {
     this.log = log;
@@ -51,9 +54,36 @@ final class CountColumn {
     return base == UNKNOWN || difference == UNKNOWN ? UNKNOWN : base + difference;
   }
 
+  /** Loads an entry into the cache. The result has no meaning. */
+  long touchEntry(int entry) {
+    long[] current = words;
+    int offset = entry * ENTRY_WORD_COUNT;
+    return offset < current.length ? current[offset] + current[offset + ENTRY_WORD_COUNT - 1] : 0;
+  }
+
   /** Returns the count after every recorded change, or {@link CountView#UNKNOWN}. */
   long getLatestCount(int entry) {
     return getCount(entry, Long.MAX_VALUE);
+  }
+
+  boolean isNewerThan(long version) {
+    return version < firstVersion;
+  }
+
+  /**
+   * Returns the next entry below {@code entryCount} whose count a scan of {@code version} would
+   * supply, or {@link FieldCounts#NO_ENTRY}. Each entry is returned at most once.
+   */
+  int takeUnfilledEntry(int entryCount, long version) {
+    long[] current = words;
+    while (nextFilledEntry < Math.min(entryCount, current.length / ENTRY_WORD_COUNT)
+        && getDifference(current, nextFilledEntry * ENTRY_WORD_COUNT, version) != UNKNOWN) {
+      int entry = nextFilledEntry++;
+      if (getCount(entry, version) == UNKNOWN) {
+        return entry;
+      }
+    }
+    return FieldCounts.NO_ENTRY;
   }
 
   /** Records that a scan of the snapshot with {@code version} has found {@code count}. */

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.counts;
 
 import com.kavra.search.engine.counts.PartitionLayout.SeparatePartition;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +98,7 @@ public record CountView(
 
   /**
    * Reads the counts of some partitions. A count is the sum over the columns of {@link #getSign}
-   * times {@link #getCount}. Not thread-safe.
+   * times its element of {@link #getCounts}. Not thread-safe.
    */
   public static final class Reader {
     private final CountView view;
@@ -147,8 +149,47 @@ public record CountView(
       return field;
     }
 
-    /** Returns the count of {@code key} in one column, or {@link #UNKNOWN}. */
-    public long getCount(int columnIndex, Key key) {
+    /**
+     * Returns the count of each of {@code keys} in each column, at {@code keyIndex *
+     * getColumnCount() + columnIndex}. It is {@link #UNKNOWN} for a null key, and for a column with
+     * the sign 0. Each step is done for all keys before the next, so that their cache misses
+     * overlap.
+     */
+    public long[] getCounts(@Nullable Key[] keys) {
+      @Nullable FieldCounts[] fields = new FieldCounts[keys.length];
+      long sum = 0;
+      for (int i = 0; i < keys.length; i++) {
+        Key key = keys[i];
+        FieldCounts field = key == null ? null : state.fields().get(key.field.name());
+        fields[i] = field;
+        sum += key == null || field == null || key.term == null ? 0 : field.touchTerm(key.term);
+      }
+      int[] entries = new int[keys.length];
+      for (int i = 0; i < keys.length; i++) {
+        Key key = keys[i];
+        FieldCounts field = fields[i];
+        entries[i] = key == null || field == null ? FieldCounts.NO_ENTRY : key.findEntry(field);
+        for (int columnIndex = 0; columnIndex < signs.length; columnIndex++) {
+          if (field != null && entries[i] != FieldCounts.NO_ENTRY && signs[columnIndex] != 0) {
+            sum += field.getColumn(columnIndex).touchEntry(entries[i]);
+          }
+        }
+      }
+      Prefetch.consume(sum);
+      long[] counts = new long[keys.length * signs.length];
+      for (int i = 0; i < keys.length; i++) {
+        FieldCounts field = fields[i];
+        for (int columnIndex = 0; columnIndex < signs.length; columnIndex++) {
+          counts[i * signs.length + columnIndex] =
+              field == null || entries[i] == FieldCounts.NO_ENTRY || signs[columnIndex] == 0
+                  ? UNKNOWN
+                  : field.getColumn(columnIndex).getCount(entries[i], view.version);
+        }
+      }
+      return counts;
+    }
+
+    private long getCount(int columnIndex, Key key) {
       FieldCounts counts = state.fields().get(key.field.name());
       int entry = counts == null ? FieldCounts.NO_ENTRY : key.findEntry(counts);
       return counts == null || entry == FieldCounts.NO_ENTRY
@@ -181,6 +222,51 @@ public record CountView(
         }
       }
       view.counts.admitTerms(state.layout(), field, terms);
+    }
+
+    /**
+     * Returns a separate column that may lack counts, or -1. The caller must pass it to {@link
+     * #finishFill}, and until then no other reader gets one.
+     */
+    public int tryClaimFill() {
+      for (int columnIndex = 1; columnIndex < signs.length; columnIndex++) {
+        SeparatePartition partition = state.layout().getPartition(columnIndex);
+        if (partition.needsFill && view.counts.tryStartFill()) {
+          partition.needsFill = false;
+          return columnIndex;
+        }
+      }
+      return -1;
+    }
+
+    public Executor getFillExecutor() {
+      return view.counts.getFillExecutor();
+    }
+
+    /**
+     * Returns at most {@code maxCount} keys that a claimed column lacks, that a scan of this
+     * snapshot can supply, and that no call has returned before. Terms come in the order of their
+     * admission, so the most searched ones are early.
+     */
+    public List<Key> takeUnfilledKeys(int columnIndex, int maxCount) {
+      List<Key> keys = new ArrayList<>();
+      for (FieldCounts counts : state.fields().values()) {
+        if (findField(counts.getField().name()) != null) {
+          counts.takeUnfilledKeys(columnIndex, view.version, maxCount, keys);
+        }
+      }
+      return keys;
+    }
+
+    /** Ends the claim of {@link #tryClaimFill}. */
+    public void finishFill(int columnIndex, boolean isComplete) {
+      // A column that is newer than this snapshot gives no key to fill.
+      if (!isComplete
+          || state.fields().values().stream()
+              .anyMatch(counts -> counts.getColumn(columnIndex).isNewerThan(view.version))) {
+        state.layout().getPartition(columnIndex).needsFill = true;
+      }
+      view.counts.finishFill();
     }
 
     /** Records what a scan of a column's partitions has found for {@code key}. */

@@ -72,12 +72,16 @@ final class FieldCounts {
     return termId == ByteStringTable.NOT_FOUND ? NO_ENTRY : FIRST_TERM_ENTRY + termId;
   }
 
-  /** Adds a term that has no entry, with unknown counts, and returns its entry. */
-  int addTerm(BytesRef term) {
+  /** Loads what {@link #findEntry} reads into the cache. The result has no meaning. */
+  long touchTerm(BytesRef term) {
+    return terms.touchString(term.bytes, term.offset, term.length);
+  }
+
+  /** Adds a term that has no entry, with unknown counts. */
+  void addTerm(BytesRef term) {
     int entry = getEntryCount();
     columns.forEach(column -> column.appendEntry(entry));
     terms.add(term.bytes, term.offset, term.length);
-    return entry;
   }
 
   /** Starts a document or a nested element, in which {@link #findNewEntry} finds each term once. */
@@ -97,6 +101,19 @@ final class FieldCounts {
     }
     lastTextNumbers[termId] = textNumber;
     return FIRST_TERM_ENTRY + termId;
+  }
+
+  /** Adds keys for {@link CountView.Reader#takeUnfilledKeys}, until there are {@code maxCount}. */
+  void takeUnfilledKeys(int columnIndex, long version, int maxCount, List<CountView.Key> keys) {
+    while (keys.size() < maxCount) {
+      int entry = columns.get(columnIndex).takeUnfilledEntry(getEntryCount(), version);
+      if (entry == NO_ENTRY) {
+        return;
+      }
+      BytesRef term =
+          entry < FIRST_TERM_ENTRY ? null : terms.get(entry - FIRST_TERM_ENTRY, new BytesRef());
+      keys.add(new CountView.Key(field, term, entry == TOKEN_COUNT_ENTRY));
+    }
   }
 
   /** Returns a successor that has one more column, whose counts are unknown. */

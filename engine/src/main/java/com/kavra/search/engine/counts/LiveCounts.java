@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -40,10 +42,15 @@ public final class LiveCounts {
   /** A separate column that no read has needed for this long is folded into the main one. */
   private static final long SEPARATE_COLUMN_IDLE_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** The columns of a move are filled again after this many new terms of a field. */
+  private static final int TERMS_PER_FILL = 64;
+
   /** The columns and the fields, which are replaced together. The map is never modified. */
   record State(PartitionLayout layout, Map<String, FieldCounts> fields) {}
 
   private final HeapAccount account;
+  private final Executor fillExecutor;
+  private final AtomicBoolean isFilling = new AtomicBoolean();
   private final ReentrantLock lock = new ReentrantLock();
   private final CountLog log = new CountLog();
 
@@ -61,7 +68,9 @@ public final class LiveCounts {
   private int changeCountSinceReadCheck;
   private Set<PartitionId> outgoingPartitions = Set.of();
 
-  public LiveCounts(HeapAccount account) {
+  /** Creates empty counts. {@code fillExecutor} runs the scans that prepare for a cutover. */
+  public LiveCounts(HeapAccount account, Executor fillExecutor) {
+    this.fillExecutor = fillExecutor;
     this.account = account;
   }
 
@@ -149,7 +158,10 @@ public final class LiveCounts {
         });
   }
 
-  /** Gives the partitions that reads will soon exclude their columns, which reads then fill. */
+  /**
+   * Gives the partitions that reads will soon exclude their columns, which a background task then
+   * fills.
+   */
   public void setOutgoingPartitions(Set<PartitionId> partitions) {
     if (!partitions.equals(outgoingPartitions)) {
       outgoingPartitions = Set.copyOf(partitions);
@@ -192,6 +204,18 @@ public final class LiveCounts {
     return state;
   }
 
+  Executor getFillExecutor() {
+    return fillExecutor;
+  }
+
+  boolean tryStartFill() {
+    return !isFilling.get() && isFilling.compareAndSet(false, true);
+  }
+
+  void finishFill() {
+    isFilling.set(false);
+  }
+
   /** Gives columns to partitions of the main column that a read excludes, if all of them fit. */
   void separatePartitions(PartitionLayout layout, List<PartitionId> partitions) {
     if (layout.hasCapacityFor(partitions.size())) {
@@ -214,6 +238,7 @@ public final class LiveCounts {
             Map<String, FieldCounts> extended = new HashMap<>(state.fields);
             extended.put(field.name(), counts);
             setState(layout, extended);
+            requestFills();
           }
           addTerms(counts, terms);
         });
@@ -238,11 +263,18 @@ public final class LiveCounts {
         isEvictionRequested = true;
       } else if (term.length <= MAX_TERM_BYTES && counts.findEntry(term) == FieldCounts.NO_ENTRY) {
         counts.addTerm(term);
+        if (counts.getTermCount() % TERMS_PER_FILL == 0) {
+          requestFills();
+        }
       }
     }
     log.ensureCapacity(counts.getTermCount());
     setAccountedBytes(
         accountedBytes + counts.getMemoryBytes() + log.getMemoryBytes() - previousBytes);
+  }
+
+  private void requestFills() {
+    state.layout.separatePartitions().forEach(partition -> partition.needsFill = true);
   }
 
   /** Returns whether a field of {@code fieldBytes} may double. */

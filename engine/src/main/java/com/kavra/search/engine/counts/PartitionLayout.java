@@ -29,6 +29,9 @@ record PartitionLayout(long firstVersion, List<SeparatePartition> separatePartit
     /** Set by a read that needs this column apart from the main one, and cleared by the writer. */
     volatile boolean isNeeded = true;
 
+    /** Whether terms have been admitted since the last fill of this column began. */
+    volatile boolean needsFill = true;
+
     /** When the writer last found {@link #isNeeded} set. */
     long lastNeededNanos;
 

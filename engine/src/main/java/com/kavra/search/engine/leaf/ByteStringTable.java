@@ -136,6 +136,13 @@ public final class ByteStringTable {
         + ArraySizes.estimateHeapBytes((long) offsets.length * Integer.BYTES);
   }
 
+  /** Loads the first slot of a string into the cache. The result has no meaning. */
+  public long touchString(byte[] source, int offset, int length) {
+    long[] table = slots;
+    int hash = computeHash(readWord(source, offset, length), computeTag(source, offset, length));
+    return table[getFirstIndex(hash, table) + 1];
+  }
+
   /** Loads the slots of a range of {@code batch} into the cache. The result has no meaning. */
   public long touchRange(ByteStringBatch batch, int from, int to) {
     int[] hashes = batch.ids;

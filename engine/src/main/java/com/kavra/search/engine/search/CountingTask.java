@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@link FuzzyCountingTask}.
  */
 final class CountingTask implements ResumableTask<KeyCounts> {
-  /**
-   * One read in this many also fills the columns that it does not need, which are those of
-   * partitions that are about to arrive or leave. So the most searched terms are known before the
-   * cutover, and their scans are spread over the move.
-   */
-  private static final int PREFILL_PERIOD = 32;
-
   /** Stands for the keys that the live counts do not keep, which are scanned in every read. */
   private static final int NO_COLUMN = -1;
 
@@ -113,40 +105,40 @@ final class CountingTask implements ResumableTask<KeyCounts> {
   private void lookUpKeys() {
     CountView.Reader counts = openReader(snapshot, partitions);
     reader = counts;
-    boolean fillsAllColumns =
-        counts != null
-            && counts.getColumnCount() > 1
-            && ThreadLocalRandom.current().nextInt(PREFILL_PERIOD) == 0;
+    CountView.@Nullable Key[] countKeys = new CountView.Key[values.length];
     for (int keyIndex = 0; keyIndex < values.length; keyIndex++) {
       StatisticsKey key = keys.get(keyIndex);
       long total = StatisticsTask.findTotal(key, snapshot, partitions);
       if (total != CountTable.UNKNOWN) {
         values[keyIndex] = total;
       } else if (key.fuzzyPattern() == null) {
-        CountView.Key countKey = counts == null ? null : toCountKey(counts, key);
-        if (counts == null || countKey == null) {
+        countKeys[keyIndex] = counts == null ? null : toCountKey(counts, key);
+        if (countKeys[keyIndex] == null) {
           getScan(NO_COLUMN).keyIndexes.add(keyIndex);
-        } else {
-          lookUpKey(counts, keyIndex, countKey, fillsAllColumns);
         }
       }
     }
+    if (counts != null) {
+      addColumnCounts(counts, countKeys);
+      ColumnFiller.startDueRun(counts, cache, snapshot);
+    }
   }
 
-  private void lookUpKey(
-      CountView.Reader counts, int keyIndex, CountView.Key countKey, boolean fillsAllColumns) {
-    for (int columnIndex = 0; columnIndex < counts.getColumnCount(); columnIndex++) {
-      int sign = counts.getSign(columnIndex);
-      if (sign == 0 && !fillsAllColumns) {
-        continue;
-      }
-      long count = counts.getCount(columnIndex, countKey);
-      if (count != CountView.UNKNOWN) {
-        values[keyIndex] += sign * count;
-      } else {
-        Scan scan = getScan(columnIndex);
-        scan.keyIndexes.add(keyIndex);
-        scan.countKeys.add(countKey);
+  private void addColumnCounts(CountView.Reader counts, CountView.@Nullable Key[] countKeys) {
+    int columnCount = counts.getColumnCount();
+    long[] columnCounts = counts.getCounts(countKeys);
+    for (int keyIndex = 0; keyIndex < values.length; keyIndex++) {
+      CountView.Key countKey = countKeys[keyIndex];
+      for (int columnIndex = 0; countKey != null && columnIndex < columnCount; columnIndex++) {
+        int sign = counts.getSign(columnIndex);
+        long count = columnCounts[keyIndex * columnCount + columnIndex];
+        if (count != CountView.UNKNOWN) {
+          values[keyIndex] += sign * count;
+        } else if (sign != 0) {
+          Scan scan = getScan(columnIndex);
+          scan.keyIndexes.add(keyIndex);
+          scan.countKeys.add(countKey);
+        }
       }
     }
   }

@@ -8,7 +8,10 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.set.BlockSet;
+import com.kavra.search.engine.postings.set.DocumentSet;
+import com.kavra.search.engine.postings.set.DocumentSetReader;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
@@ -47,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsTask implements ResumableTask<CountTable> {
   private static final float LENGTH_NANOS = 3;
   private static final long MAP_ENTRY_BYTES = 160;
+
+  /** Up to this many documents are probed in one step, which is cheaper than planning a scan. */
+  private static final int MAX_PROBED_DOCUMENT_COUNT = 16_384;
 
   private final List<StatisticsKey> keys;
   private final CacheSession session;
@@ -261,8 +267,13 @@ final class StatisticsTask implements ResumableTask<CountTable> {
   private void startSingleTerm(StatisticsKey key, LeafContext levelContext) {
     Leaf leaf = levelContext.getLeaf();
     Term term = new Term(key.field(), new BytesRef(key.term()));
-    if (leaf.getTerms(key.field()) == null || termsOfLeaf.contains(term)) {
+    FieldTerms fieldTerms = leaf.getTerms(key.field());
+    if (fieldTerms == null || termsOfLeaf.contains(term)) {
       moveToNextKey();
+      return;
+    }
+    if (fieldTerms instanceof StoredField) {
+      startTerm(term, fieldTerms.findPostings(term.bytes()).getDocuments(), leaf);
       return;
     }
     Postings postings =
@@ -288,10 +299,7 @@ final class StatisticsTask implements ResumableTask<CountTable> {
       case MATCH -> {
         Term term = new Term(field, BytesRef.deepCopyOf(cursor.getTerm()));
         if (!isKnownByExpansion.computeIfAbsent(term, this::tryAddKnownCount)) {
-          startTerm(
-              term,
-              SetMatcher.matchSet(cursor.openPostings().getDocuments(), leaf.getMaxDocument()),
-              leaf);
+          startTerm(term, cursor.openPostings().getDocuments(), leaf);
         }
       }
       case END -> moveToNextKey();
@@ -299,9 +307,30 @@ final class StatisticsTask implements ResumableTask<CountTable> {
     }
   }
 
+  private void startTerm(Term term, DocumentSet documents, Leaf leaf) {
+    if (visibleDocuments != Matcher.ALL && documents.getSize() > MAX_PROBED_DOCUMENT_COUNT) {
+      startTerm(term, SetMatcher.matchSet(documents, leaf.getMaxDocument()), leaf);
+    } else if (termsOfLeaf.add(term)) {
+      addFrequency(term, countVisibleMembers(documents, requireNonNull(visibleDocuments)));
+    }
+  }
+
+  private static int countVisibleMembers(DocumentSet documents, Matcher visible) {
+    if (visible == Matcher.ALL || documents.getSize() == 0) {
+      return documents.getSize();
+    }
+    Scratch scratch = Scratch.getForThread();
+    int[] batch = scratch.borrowInts();
+    int visibleCount = 0;
+    for (DocumentSetReader reader = new DocumentSetReader(documents); reader.hasMore(); ) {
+      visibleCount += visible.retain(batch, reader.readBatch(batch), scratch);
+    }
+    scratch.release(batch);
+    return visibleCount;
+  }
+
   private void startTerm(Term term, Matcher matches, Leaf leaf) {
     if (termsOfLeaf.add(term)) {
-
       termCount =
           new TermCount(
               term,

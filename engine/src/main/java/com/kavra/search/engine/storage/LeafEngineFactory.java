@@ -160,7 +160,7 @@ public final class LeafEngineFactory implements EngineFactory {
         new WorkingDirectory(workingDirectory),
         new UndoLog(),
         new TokenPipeline(helperExecutor),
-        new LiveCounts(liveCountsAccount),
+        new LiveCounts(liveCountsAccount, backgroundExecutor),
         writerExecutor,
         helperExecutor,
         indexingExecutor,

@@ -113,6 +113,7 @@ final class LiveCountsPropertyTest {
     } else if (choice < 880) {
       EngineHarness.runTask(harness.indexingTasks);
       EngineHarness.runTask(harness.writerTasks);
+      EngineHarness.runTask(harness.backgroundTasks);
     } else if (choice < 900) {
       oldSnapshots.add(harness.getEngine().createSnapshot());
     } else if (choice < 975) {
@@ -254,6 +255,7 @@ final class LiveCountsPropertyTest {
       if (state != null) {
         changes.add(state);
       }
+      EngineHarness.runTask(harness.backgroundTasks);
       verifyCurrentSnapshot(random.nextBoolean() ? others : SearchScope.ALL_PARTITIONS);
     }
     if (random.nextInt(4) > 0) {

@@ -38,9 +38,6 @@ final class LiveCountsTest {
           new StatisticsKey(Kind.DOCUMENT_COUNT, ".+popularity", ""),
           new StatisticsKey(Kind.TOKEN_COUNT, ".+popularity", ""));
 
-  /** One read in 32 fills the columns of a move, so this many miss that once in 10^13 runs. */
-  private static final int PREFILL_READ_COUNT = 1_000;
-
   private final ObservedCounts counts = new ObservedCounts();
   private final SplittableRandom random = new SplittableRandom(1);
   private EngineHarness harness;
@@ -77,9 +74,10 @@ final class LiveCountsTest {
   @Test
   void noStepOfAMoveMakesStatisticsReadALeaf() {
     addDocuments(500);
+    countLeafReads(KEYS, ALL_PARTITIONS);
     harness.getEngine().setOutgoingPartitions(Set.of(MOVED_PARTITION));
     Path export = harness.export(MOVED_PARTITION);
-    repeatReads(ALL_PARTITIONS);
+    readUntilColumnsAreFilled(ALL_PARTITIONS);
     assertThat(countLeafReadsBesideUpdates(OTHER_PARTITIONS)).as("after the fence").isZero();
 
     harness.getEngine().dropPartition(MOVED_PARTITION);
@@ -87,7 +85,7 @@ final class LiveCountsTest {
     assertThat(countLeafReads(KEYS, ALL_PARTITIONS)).as("after the drop").isZero();
 
     harness.attach(export);
-    repeatReads(OTHER_PARTITIONS);
+    readUntilColumnsAreFilled(OTHER_PARTITIONS);
     assertThat(countLeafReadsBesideUpdates(ALL_PARTITIONS)).as("after the activation").isZero();
 
     for (int minute = 0; minute < 2; minute++) {
@@ -181,13 +179,14 @@ final class LiveCountsTest {
     return readCount;
   }
 
-  private void repeatReads(Predicate<PartitionId> partitions) {
-    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
-    for (int i = 0; i < PREFILL_READ_COUNT; i++) {
-      counts.countKeys(KEYS, snapshot, partitions);
+  /** Only the background tasks may read a leaf. */
+  private void readUntilColumnsAreFilled(Predicate<PartitionId> partitions) {
+    assertThat(countLeafReads(KEYS, partitions)).isZero();
+    while (EngineHarness.runTask(harness.backgroundTasks)) {
+      harness.runAllTasks();
+      counts.takeLeafReadCount();
+      assertThat(countLeafReads(KEYS, partitions)).isZero();
     }
-    counts.takeLeafReadCount();
-    snapshot.release();
   }
 
   private long countLeafReads(List<StatisticsKey> keys, Predicate<PartitionId> partitions) {

@@ -4,6 +4,7 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.query.FeatureFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,15 @@ public final class FeatureStatistics {
 
   /** Returns the name under which the statistics have a text field or a rank feature. */
   public static String getFieldName(FieldMapping field) {
-    if (!field.options().isRankFeature()) {
-      return field.name();
+    return getFieldName(field.name(), field.options());
+  }
+
+  /** Like {@link #getFieldName(FieldMapping)}, for a field that queries read as {@code name}. */
+  public static String getFieldName(String name, FieldOptions options) {
+    if (!options.isRankFeature()) {
+      return name;
     }
-    return (field.options().hasNegativeImpact() ? INVERSE_PREFIX : PREFIX) + field.name();
+    return (options.hasNegativeImpact() ? INVERSE_PREFIX : PREFIX) + name;
   }
 
   /** Inverts {@link #getFieldName}. */
