@@ -210,10 +210,14 @@ final class JobAttempt {
     completion.completeExceptionally(new KavraException(ErrorType.JOB_SUPERSEDED, reason));
   }
 
-  /** Completes once this node's map has the cancellation. */
+  /**
+   * Completes once this node's map has the cancellation. Fails if another attempt has begun, since
+   * that lifts the fence under which this one has compared its reads.
+   */
   CompletableFuture<Void> cancelJob(CancellationCause cause) {
     JobChange change = new JobChange.Cancel(job.id(), cause);
-    return callWithRetries(() -> context.admin().changeJob(change));
+    return callWithRetries(this::confirmCurrent)
+        .thenCompose(_ -> callWithRetries(() -> context.admin().changeJob(change)));
   }
 
   /** Repeats {@code operation} while it fails with an error that {@link RetryPolicy} accepts. */

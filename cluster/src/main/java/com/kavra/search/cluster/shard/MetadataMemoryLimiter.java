@@ -41,7 +41,9 @@ public final class MetadataMemoryLimiter {
     ShardMetadata metadata = replica.getStateMachine().getMetadata();
     long moveBytes = metadata.computeMoveBytes();
     long shareBytes = replica.getStateMachine().getEngine().getMetadataShareBytes();
-    if (moveBytes + metadata.getSessionBytes() <= shareBytes || !pendingCommand.isDone()) {
+    if (moveBytes + metadata.getSessionBytes() <= shareBytes
+        || !pendingCommand.isDone()
+        || metadata.getServingState().isSuspended()) {
       return;
     }
     if (moveBytes > metadata.getSessionBytes()) {

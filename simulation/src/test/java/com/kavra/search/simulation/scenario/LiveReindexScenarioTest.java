@@ -314,6 +314,62 @@ final class LiveReindexScenarioTest {
     assertThat(shop.cluster.getNewestMap().getSchemaChanges()).isNotEmpty();
   }
 
+  /** The takeover lifts the fence between the old attempt's two counts of the source. */
+  @Test
+  void supersededAttemptDoesNotCancelTheTask() {
+    ShopFixture shop = startShopWithClientOutsideSource();
+    SimulatedNode taskNode = shop.client.node();
+    SimulatedNode successor =
+        shop.cluster.getNodes().stream()
+            .filter(node -> !node.equals(taskNode))
+            .findFirst()
+            .orElseThrow();
+    long jobId =
+        shop.simulator
+            .waitFor(shop.startLiveReindex("destination", /* deletesSource= */ false, 100))
+            .id();
+    shop.simulator.waitUntil(
+        () ->
+            shop.cluster.getNewestMap().findJob(jobId).state().cutover()
+                == JobState.Cutover.FENCED);
+    Predicate<SimulatedNetwork.Message> isCount =
+        message ->
+            message.fromHost().equals(taskNode.getName())
+                && Set.of("search.query", "search.frame").contains(message.typeName());
+    Hold firstCounts = shop.cluster.getNetwork().holdMessages(isCount);
+    shop.simulator.waitUntil(() -> firstCounts.getHeldCount() > 0);
+    shop.simulator.runFor(Duration.ofMillis(20));
+    firstCounts.release();
+    Hold secondCount = shop.cluster.getNetwork().holdMessages(isCount);
+    shop.simulator.waitUntil(() -> secondCount.getHeldCount() > 0);
+
+    Hold mapUpdates =
+        shop.cluster
+            .getNetwork()
+            .holdMessages(
+                message ->
+                    message.toHost().equals(taskNode.getName())
+                        ? message.typeName().equals("membership.poll")
+                        : message.fromHost().equals(taskNode.getName())
+                            && message.typeName().startsWith("map."));
+    NodeClient client = new NodeClient(shop.cluster, successor);
+    shop.simulator.waitFor(
+        client
+            .getAdmin()
+            .changeJob(new JobChange.TakeOver(jobId, /* attempt= */ 1, successor.getId())));
+    assertThat(client.executeBulk(NodeClient.createDeleteRequest(ALIAS, "id-0")))
+        .containsExactly(200);
+    assertThat(taskNode.getClusterNode().getMapSource().getMap().findJob(jobId).state().attempt())
+        .isEqualTo(1);
+    secondCount.release();
+    shop.simulator.runFor(Duration.ofMillis(100));
+    mapUpdates.release();
+    shop.waitUntilTasksEnd();
+
+    assertThat(shop.cluster.getNewestMap().findJob(jobId).state().isCancelled()).isFalse();
+    assertThat(shop.client.getIndex(ALIAS).name()).isEqualTo("destination");
+  }
+
   @Test
   void cancellationLiftsTheFence() {
     JobFixture fixture = createFixture(1, SimulationSettings.DEFAULT);

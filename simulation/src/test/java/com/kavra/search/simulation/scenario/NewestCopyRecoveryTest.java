@@ -55,6 +55,7 @@ final class NewestCopyRecoveryTest {
   private static final int RANDOM_WRITE_ID_COUNT = 40;
 
   private int sourcePaddingBytes;
+  private boolean exceedsMetadataShare;
   private final Set<ShardId> stoppedShards = new HashSet<>();
   private final List<Hold> activationHolds = new ArrayList<>();
   private SimulatedCluster cluster;
@@ -129,6 +130,15 @@ final class NewestCopyRecoveryTest {
     assertWritesAreKept(/* seed= */ 1, FeatureVersion.V4, /* includesImport= */ true);
   }
 
+  /** The survivor keeps asking to abort the move, which would drop the ids to merge. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void sourceOverItsMemoryShareIsMerged(int seed) {
+    exceedsMetadataShare = true;
+
+    assertWritesAreKept(seed, FeatureVersion.LATEST, /* includesImport= */ true);
+  }
+
   /** Release 0.1.0 let updates grow a document to any size. */
   @Test
   void changeThatExceedsALogEntryIsMergedInParts() {
@@ -198,6 +208,9 @@ final class NewestCopyRecoveryTest {
               .findFirst()
               .orElseThrow();
       ((MemoryEngine) getEngine(source)).setSourcePadding(sourcePaddingBytes, missingId);
+    }
+    if (exceedsMetadataShare) {
+      ((MemoryEngine) getEngine(source)).setMetadataShareBytes(1);
     }
     loseMajorityAndRecover(entries, /* losesEveryShard= */ seed % 2 == 0);
 

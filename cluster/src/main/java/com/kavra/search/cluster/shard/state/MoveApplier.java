@@ -54,7 +54,7 @@ final class MoveApplier {
     MoveId move = command.move();
     switch (command) {
       case ShardCommand.BeginMove begin -> beginMove(move, begin.target(), version);
-      case ShardCommand.RequestAbort _ -> requestAbort(move);
+      case ShardCommand.RequestAbort _ -> requestAbort(move, version);
       case ShardCommand.Fence _ -> fencePartition(move);
       case ShardCommand.Drop _ -> dropPartition(move);
       case ShardCommand.Reclaim _ -> reclaimPartition(move);
@@ -113,10 +113,14 @@ final class MoveApplier {
     }
   }
 
-  private void requestAbort(MoveId move) {
+  /** A suspended source keeps its changed ids, which the recovery may merge into the target. */
+  private void requestAbort(MoveId move, FeatureVersion version) {
     OutgoingMove outgoing = findOutgoingMove(move);
     if (outgoing != null) {
       outgoing.requestAbort();
+      if (!metadata.getServingState().isSuspended() || !version.isAtLeast(FeatureVersion.V6)) {
+        outgoing.dropIdsIfAborted();
+      }
     } else {
       preventMove(move);
     }

@@ -50,9 +50,16 @@ public final class OutgoingMove {
     return memoryBytes;
   }
 
-  /** No change is sent after this request, so the ids are dropped even if the target is down. */
+  /** No change is sent after this request. */
   void requestAbort() {
     isAbortRequested = true;
+  }
+
+  /** Frees the ids of an aborted move, even if its target is down. */
+  void dropIdsIfAborted() {
+    if (!isAbortRequested) {
+      return;
+    }
     changedIds = new ChangedIds();
     memoryBytes = 0;
   }
@@ -81,10 +88,11 @@ public final class OutgoingMove {
     OutgoingMove move =
         new OutgoingMove(
             new MoveId(PartitionId.fromOrdinal(reader.readVarInt()), reader.readVarLong()));
-    move.isAbortRequested = reader.readBoolean();
+    boolean isAbortRequested = reader.readBoolean();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       move.recordChange(reader.readString(), reader.readVarLong());
     }
+    move.isAbortRequested = isAbortRequested;
     return move;
   }
 }

@@ -89,6 +89,7 @@ final class RecoveryApplier {
       }
       case ShardCommand.ResumeShard(long recoveryNumber, int randomSkipCount) -> {
         metadata.resumeAfterRecovery(recoveryNumber);
+        metadata.getOutgoingMoves().forEach(OutgoingMove::dropIdsIfAborted);
         Maps.filterValues(
                 metadata.getPartitions().getStates(),
                 state -> state.phase().isOwned() || state.phase() == PartitionPhase.FENCED)
