@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
-import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceBudget;
@@ -79,11 +78,7 @@ final class GoldenCooccurrences {
         Arena arena = Arena.ofConfined()) {
       FieldCooccurrences field =
           SegmentCooccurrences.open(
-                  files,
-                  new LeafFiles("0", List.of("cooccurrences")),
-                  DOCUMENT_COUNT,
-                  arena,
-                  new DamageRecorder())
+                  files, "0", List.of("cooccurrences"), DOCUMENT_COUNT, arena, new DamageRecorder())
               .findField(/* fieldOrdinal= */ 0);
       for (int lead : DIVISORS) {
         values.put(

@@ -107,7 +107,8 @@ public final class Segment implements LeafContent, IdHashIndex {
     cooccurrences =
         SegmentCooccurrences.open(
             workingDirectory.getDirectory(),
-            files,
+            files.baseName(),
+            files.extensions(),
             documentCount,
             arena,
             workingDirectory.getDamageRecorder());
@@ -240,7 +241,7 @@ public final class Segment implements LeafContent, IdHashIndex {
   public long estimateMergeBytes(int currentCount, SourceFileLimits limits) {
     double usedShare = estimateUsedShare(currentCount);
     long linkedBytes = 0;
-    if (1 - usedShare < LinkedSourceFiles.MAX_UNREFERENCED_SHARE) {
+    if (1 - usedShare < limits.maxUnreferencedShare()) {
       int maxLinkedCount = currentCount / limits.minLinkedRecordCount();
       int minCopiedCount = Math.max(0, rows.getSourceFileCount() - maxLinkedCount);
       linkedBytes = streamSourceFileBytes().sorted().skip(minCopiedCount).sum();
@@ -264,10 +265,8 @@ public final class Segment implements LeafContent, IdHashIndex {
   /**
    * Returns the most that a merge copies from one source file in order to drop its dead records.
    */
-  public long getMaxSourceFileCopyBytes() {
-    return (long)
-        Math.ceil(
-            (1 - LinkedSourceFiles.MAX_UNREFERENCED_SHARE) * (double) getMaxSourceFileBytes());
+  public long getMaxSourceFileCopyBytes(SourceFileLimits limits) {
+    return (long) Math.ceil((1 - limits.maxUnreferencedShare()) * (double) getMaxSourceFileBytes());
   }
 
   public long getMaxSourceFileBytes() {

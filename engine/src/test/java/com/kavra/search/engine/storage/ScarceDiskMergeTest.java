@@ -9,18 +9,15 @@ import com.kavra.search.model.PartitionId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +82,7 @@ final class ScarceDiskMergeTest {
       harness.reopen(harness.writeCheckpoint());
       assertThat(runMergesAndGetDiskBytes(harness)).isEqualTo(loadedBytes);
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(2);
-      long capacityBytes = measureUsedBytes(directory) + freeDiskBytes;
+      long capacityBytes = ScarceDisk.measureUsedBytes(directory) + freeDiskBytes;
 
       EngineSnapshot snapshot = harness.getEngine().createSnapshot();
       IntStream.range(0, 100_000).forEach(_ -> snapshot.recordSearch());
@@ -94,7 +91,7 @@ final class ScarceDiskMergeTest {
       harness.runAllTasks();
 
       assertThat(harness.getEngine().getStatistics().segmentCount()).isEqualTo(1);
-      assertThat(measureUsedBytes(directory)).isLessThan(capacityBytes);
+      assertThat(ScarceDisk.measureUsedBytes(directory)).isLessThan(capacityBytes);
       assertThat(harness.getSource("3999")).isEqualTo(createSource(3_999));
     }
   }
@@ -315,7 +312,7 @@ final class ScarceDiskMergeTest {
       harness.writeCheckpoint();
       harness.getEngine().dropPartition(new PartitionId(0, 1));
       freeDiskBytes = diskReserveBytes + (64 << 10);
-      long capacityBytes = measureUsedBytes(directory) + freeDiskBytes;
+      long capacityBytes = ScarceDisk.measureUsedBytes(directory) + freeDiskBytes;
 
       for (int round = 0; round < 40; round++) {
         harness.getEngine().runPeriodicChecks(/* nowNanos= */ 0);
@@ -323,7 +320,7 @@ final class ScarceDiskMergeTest {
       }
 
       // Until the next checkpoint, the previous one has hard links to the replaced files.
-      assertThat(capacityBytes - measureUsedBytes(directory))
+      assertThat(capacityBytes - ScarceDisk.measureUsedBytes(directory))
           .as("free bytes after one rewrite step")
           .isGreaterThanOrEqualTo(diskReserveBytes);
     }
@@ -396,18 +393,6 @@ final class ScarceDiskMergeTest {
       }
     }
     return harness.getEngine().getStatistics().diskBytes();
-  }
-
-  /** Returns the size of the files under {@code directory}. Hard links to one file count once. */
-  private static long measureUsedBytes(Path directory) throws IOException {
-    Map<Object, Long> sizesByFileKey = new HashMap<>();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        sizesByFileKey.put(attributes.fileKey(), attributes.size());
-      }
-    }
-    return sizesByFileKey.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private static String createSource(int seed) {

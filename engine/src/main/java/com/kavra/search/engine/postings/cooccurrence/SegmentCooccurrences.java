@@ -3,7 +3,6 @@ package com.kavra.search.engine.postings.cooccurrence;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.io.DamageRecorder;
-import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFile.PartHeader;
 import com.kavra.search.engine.postings.file.CheckedFile;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -40,21 +39,22 @@ public final class SegmentCooccurrences {
   /** Maps the files of a segment of {@code maxDocument} documents until {@code arena} is closed. */
   public static SegmentCooccurrences open(
       FSDirectory directory,
-      LeafFiles leafFiles,
+      String baseName,
+      List<String> leafExtensions,
       int maxDocument,
       Arena arena,
       DamageRecorder damageRecorder)
       throws IOException {
     SegmentCooccurrences result = new SegmentCooccurrences();
     List<String> extensions =
-        leafFiles.extensions().stream()
+        leafExtensions.stream()
             .filter(CooccurrenceFormat::isIndexExtension)
             .sorted(Comparator.comparingInt(SegmentCooccurrences::getPartNumber))
             .toList();
     for (String extension : extensions) {
       CooccurrenceFormat format =
           getPartNumber(extension) < 0 ? CooccurrenceFormat.SINGLE_FILE : CooccurrenceFormat.PARTS;
-      String fileName = leafFiles.getFileName(extension);
+      String fileName = baseName + "." + extension;
       result.files.add(
           CooccurrenceFile.readTrailer(
               extension,

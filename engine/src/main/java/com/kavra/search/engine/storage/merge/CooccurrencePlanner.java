@@ -11,7 +11,6 @@ import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,11 @@ final class CooccurrencePlanner {
   /** A task empties the segment's caches, so it must add this share to the existing files. */
   private static final double MIN_GROWTH_SHARE = 0.2;
 
-  /** Files shrink to their target once they have this multiple of it. */
+  /** Files shrink once they have this multiple of their target. */
   private static final double MAX_TARGET_RATIO = 1.5;
 
-  /** A checkpoint frees the inputs of a merge in less time, and so ends a shorter shortage. */
-  private static final long SHRINK_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
+  /** They shrink by whole parts, to at most this multiple. */
+  private static final double SHRUNK_TARGET_RATIO = 1.2;
 
   // The least part of the full size that is worth a task. The single file cannot grow later.
   private static final int MIN_PARTS_DIVISOR = 32;
@@ -83,6 +82,11 @@ final class CooccurrencePlanner {
     }
   }
 
+  /** Returns the size of the files of this engine. */
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
   /** Returns whether any segment has files or could have some, which the free space decides. */
   boolean dependsOnFreeSpace() {
     return usedBytes + fullBytes > 0;
@@ -95,7 +99,8 @@ final class CooccurrencePlanner {
     } else if (excessStartNanos == null) {
       excessStartNanos = nowNanos;
     }
-    isShrinkDue = excessStartNanos != null && nowNanos - excessStartNanos >= SHRINK_DELAY_NANOS;
+    isShrinkDue =
+        excessStartNanos != null && nowNanos - excessStartNanos >= FreeDiskMonitor.SHORTAGE_NANOS;
   }
 
   /**
@@ -179,7 +184,10 @@ final class CooccurrencePlanner {
         : streamIdleSegments()
             .filter(this::exceedsTarget)
             .findFirst()
-            .map(leaf -> CooccurrenceTask.Plan.createShrinking(leaf, computeGenerousTarget(leaf)));
+            .map(
+                leaf ->
+                    CooccurrenceTask.Plan.createShrinking(
+                        leaf, (long) (SHRUNK_TARGET_RATIO * (double) computeGenerousTarget(leaf))));
   }
 
   /** Records that files were removed. Only the next checkpoint frees their space. */

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * writes need no copy.
  */
 final class CooccurrenceTask extends SegmentTask {
+  /** The {@link Plan#triedBytes} of a segment whose files were removed for its rewrite. */
+  static final long UNTIL_REWRITE = Long.MAX_VALUE;
+
   /**
    * What is decided before the task starts.
    *
@@ -37,12 +40,12 @@ final class CooccurrenceTask extends SegmentTask {
       long triedBytes,
       Cost cost) {
     static Plan createShrinking(OpenLeaf input, long retainedBytes) {
-      return new Plan(input, retainedBytes, /* allowance= */ null, retainedBytes, Cost.NONE);
+      return new Plan(input, retainedBytes, /* allowance= */ null, /* triedBytes= */ 0, Cost.NONE);
     }
 
     /** Frees space for a rewrite of {@code input}, before which no task adds a file again. */
     static Plan createRemoval(OpenLeaf input, long retainedBytes) {
-      return new Plan(input, retainedBytes, /* allowance= */ null, Long.MAX_VALUE, Cost.NONE);
+      return new Plan(input, retainedBytes, /* allowance= */ null, UNTIL_REWRITE, Cost.NONE);
     }
   }
 

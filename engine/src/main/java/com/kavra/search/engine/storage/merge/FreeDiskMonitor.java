@@ -8,6 +8,7 @@ import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The free disk space for an engine's merges. It is measured in the background, because the writer
@@ -22,10 +23,18 @@ final class FreeDiskMonitor {
   /** Smaller, because a rewrite must fit the 32 MiB that moves leave above the write reserve. */
   private static final long REWRITE_MARGIN_BYTES = 2 << 20;
 
+  /** A checkpoint frees the inputs of a merge in less time, and so ends a shorter shortage. */
+  static final long SHORTAGE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   private final EngineContext context;
   private final LeafSet leaves;
   private Future<?> pendingMeasurement = Futures.immediateVoidFuture();
   private volatile Measurement measurement = new Measurement(0, 0);
+
+  // The highest reclaimable space in the current period of SHORTAGE_NANOS, and in the previous one.
+  private long periodStartNanos;
+  private long periodMaxBytes;
+  private long previousMaxBytes;
 
   FreeDiskMonitor(EngineContext context, LeafSet leaves) {
     this.context = context;
@@ -47,6 +56,29 @@ final class FreeDiskMonitor {
     if (pendingMeasurement.isDone()) {
       pendingMeasurement = CompletableFuture.runAsync(this::measure, context.backgroundExecutor());
     }
+  }
+
+  /** Called periodically. */
+  void recordSample(long nowNanos) {
+    if (Math.abs(nowNanos - periodStartNanos) >= SHORTAGE_NANOS) {
+      periodStartNanos = nowNanos;
+      previousMaxBytes = periodMaxBytes;
+      periodMaxBytes = 0;
+    }
+    periodMaxBytes = Math.max(periodMaxBytes, getReclaimableBytes());
+  }
+
+  /**
+   * Returns the usable space with that of the node's co-occurrence files, apart from the shortages
+   * that merges cause.
+   */
+  long getLastingBytes() {
+    return Math.max(getReclaimableBytes(), Math.max(periodMaxBytes, previousMaxBytes));
+  }
+
+  private long getReclaimableBytes() {
+    return getFreeDisk().usableBytes()
+        + context.memory().getMergeBudget().getUsedCooccurrenceBytes();
   }
 
   long getMeasuredBytes() {

@@ -36,6 +36,18 @@ final class MergePlanner {
   /** A merge that would keep less of its inputs' co-occurrence bytes slows searches. */
   private static final double MIN_KEPT_COOCCURRENCE_SHARE = 0.75;
 
+  /**
+   * A segment is rewritten at a lower dead share if the free space, with that of the co-occurrence
+   * files, is under this multiple of its size. Its dead bytes would soon leave no room for that.
+   */
+  private static final double AMPLE_SPACE_RATIO = 2;
+
+  /** The lowest such share, relative to the configured one. */
+  private static final double MIN_DEAD_SHARE_SCALE = 1.0 / 3;
+
+  /** Co-occurrence files make room for a rewrite to copy one in this many of its source bytes. */
+  private static final int COPIED_SOURCE_DIVISOR = 4;
+
   private final EngineContext context;
   private final LeafSet leaves;
   private final FreeDiskMonitor disk;
@@ -87,7 +99,11 @@ final class MergePlanner {
     long diskBytes =
         Math.max(
             minimum.diskBytes(),
-            Math.min(fullDiskBytes, budget.getAvailable(disk.getMergeSpace()).diskBytes()));
+            Math.min(
+                fullDiskBytes,
+                isRewrite && merge.getFirst().isWasteful()
+                    ? budget.getRewriteBytes(space)
+                    : budget.getAvailable(disk.getMergeSpace()).diskBytes()));
     boolean buildsColumnIndexes = hasRoomForIndexes(inputs, minimum);
 
     long documentCount = merge.stream().mapToLong(Candidate::currentCount).sum();
@@ -103,6 +119,7 @@ final class MergePlanner {
       return null;
     }
 
+    SourceFileLimits limits = getSourceLimits(getSegment(inputs.getFirst()));
     boolean limitsCopies = diskBytes < fullDiskBytes;
     long requiredBytes =
         inputs.stream().mapToLong(input -> estimateRequiredBytes(input, isRewrite)).sum();
@@ -113,7 +130,7 @@ final class MergePlanner {
         limitsCopies && isRewrite
             ? getSegment(inputs.getFirst()).getDictionary()
             : findSharedDictionary(),
-        limitsCopies ? sourceLimits.withMaxCopiedBytes(diskBytes - requiredBytes) : sourceLimits,
+        limitsCopies ? limits.withMaxCopiedBytes(diskBytes - requiredBytes) : limits,
         buildsColumnIndexes,
         allowance);
   }
@@ -177,10 +194,10 @@ final class MergePlanner {
       return merge;
     }
     List<Candidate<OpenLeaf>> rewrite = findRewrite(candidates, workload, limit.diskBytes());
-    List<Candidate<OpenLeaf>> wasteful = candidates.stream().filter(this::isWasteful).toList();
+    List<Candidate<OpenLeaf>> wasteful = candidates.stream().filter(Candidate::isWasteful).toList();
     return !rewrite.isEmpty() || wasteful.isEmpty()
         ? rewrite
-        : findRewrite(wasteful, workload, budget.getAvailable(disk.getRewriteSpace()).diskBytes());
+        : findRewrite(wasteful, workload, budget.getRewriteBytes(disk.getRewriteSpace()));
   }
 
   /** A rewrite that does not fit {@code maxDiskBytes} in full takes all of those, if it can. */
@@ -232,45 +249,80 @@ final class MergePlanner {
 
   /** Finds the largest segment that lacks co-occurrence indexes, and has room for more. */
   private Optional<CooccurrenceTask.Plan> findCooccurrenceAddition(Workload workload) {
-    // The next rewrite of a wasteful or partly reclaimed segment would discard the files.
-    return workload != Workload.SERVING
-            || !cooccurrences.dependsOnFreeSpace()
-            || budget.getReclaimingBytes() > 0
+    if (workload != Workload.SERVING
+        || !cooccurrences.dependsOnFreeSpace()
+        || budget.getReclaimingBytes() > 0) {
+      return Optional.empty();
+    }
+    // A rewrite needs the space first, and would discard the files of its segment.
+    List<Candidate<OpenLeaf>> candidates = listCandidates();
+    return findWaitingRewrite(candidates, workload).isPresent()
         ? Optional.empty()
-        : listCandidates().stream()
-            .filter(candidate -> !isWasteful(candidate))
+        : candidates.stream()
             .flatMap(candidate -> Stream.ofNullable(cooccurrences.findGrowth(candidate.segment())))
             .findFirst();
   }
 
-  /**
-   * Finds a segment whose dead documents can be removed only in the space of its co-occurrence
-   * files.
-   */
+  /** Finds co-occurrence files in whose space alone dead documents can be removed. */
   private Optional<CooccurrenceTask.Plan> findCooccurrenceRemoval(Workload workload) {
-    return budget.getMergeCount() > 0
-        ? Optional.empty()
-        : listCandidates().stream()
-            .filter(candidate -> getSegment(candidate.segment()).getCooccurrenceBytes() > 0)
-            .filter(candidate -> isRewriteDueWithoutCooccurrences(candidate, workload))
-            .findFirst()
-            .map(candidate -> CooccurrenceTask.Plan.createRemoval(candidate.segment(), 0));
+    if (cooccurrences.getUsedBytes() == 0 || budget.getMergeCount() > 0) {
+      return Optional.empty();
+    }
+    List<Candidate<OpenLeaf>> candidates = listCandidates();
+    return findWaitingRewrite(candidates, workload)
+        .flatMap(rewrite -> planRemoval(rewrite, candidates))
+        .or(
+            () ->
+                candidates.stream()
+                    .filter(this::isReclaimableWithoutCooccurrences)
+                    .findFirst()
+                    .map(candidate -> CooccurrenceTask.Plan.createRemoval(candidate.segment(), 0)));
   }
 
-  private boolean isRewriteDueWithoutCooccurrences(
-      Candidate<OpenLeaf> candidate, Workload workload) {
-    FreeDisk space =
-        disk.getRewriteSpace().addBytes(getSegment(candidate.segment()).getCooccurrenceBytes());
-    List<Candidate<OpenLeaf>> candidates = List.of(candidate);
-    return (isWasteful(candidate)
-            && !findRewrite(candidates, workload, budget.getAvailable(space).diskBytes()).isEmpty())
-        || (SpaceReclaimer.isReclaimable(candidate)
-            && reclaimer.findStep(candidates, space, context.memory().getMaxRewriteBytes())
-                != null);
+  /** Finds a wasteful segment whose rewrite would fit if this engine had no co-occurrence file. */
+  private Optional<Candidate<OpenLeaf>> findWaitingRewrite(
+      List<Candidate<OpenLeaf>> candidates, Workload workload) {
+    return findRewrite(
+            candidates.stream().filter(Candidate::isWasteful).toList(),
+            workload,
+            budget.getRewriteBytes(disk.getRewriteSpace().addBytes(cooccurrences.getUsedBytes())))
+        .stream()
+        .findFirst();
   }
 
-  private boolean isWasteful(Candidate<OpenLeaf> candidate) {
-    return candidate.deadShare() > context.settings().maxDeadShare();
+  /** Frees space for {@code rewrite}: the fewest of its own files, or else those of another. */
+  private Optional<CooccurrenceTask.Plan> planRemoval(
+      Candidate<OpenLeaf> rewrite, List<Candidate<OpenLeaf>> candidates) {
+    OpenLeaf leaf = rewrite.segment();
+    long ownBytes = getSegment(leaf).getCooccurrenceBytes();
+    if (ownBytes == 0) {
+      return candidates.reversed().stream()
+          .map(Candidate::segment)
+          .filter(other -> getSegment(other).getCooccurrenceBytes() > 0)
+          .findFirst()
+          .map(other -> CooccurrenceTask.Plan.createShrinking(other, 0));
+    }
+    long requiredBytes = estimateRequiredBytes(leaf, /* isRewrite= */ true);
+    long preferredBytes =
+        requiredBytes + (estimateFullDiskBytes(leaf) - requiredBytes) / COPIED_SOURCE_DIVISOR;
+    long retainedBytes = ownBytes;
+    do {
+      retainedBytes = getSegment(leaf).getCooccurrences().computeRetainedBytes(retainedBytes - 1);
+    } while (retainedBytes > 0
+        && budget.getRewriteBytes(disk.getRewriteSpace().addBytes(ownBytes - retainedBytes))
+            < preferredBytes);
+    return Optional.of(CooccurrenceTask.Plan.createRemoval(leaf, retainedBytes));
+  }
+
+  private boolean isReclaimableWithoutCooccurrences(Candidate<OpenLeaf> candidate) {
+    long ownBytes = getSegment(candidate.segment()).getCooccurrenceBytes();
+    return ownBytes > 0
+        && SpaceReclaimer.isReclaimable(candidate)
+        && reclaimer.findStep(
+                List.of(candidate),
+                disk.getRewriteSpace().addBytes(ownBytes),
+                context.memory().getMaxRewriteBytes())
+            != null;
   }
 
   /** Returns what a merge of {@code inputs} may write beside {@code requiredDiskBytes}, or null. */
@@ -303,6 +355,18 @@ final class MergePlanner {
     return listCandidates().stream().filter(SpaceReclaimer::isReclaimable).toList();
   }
 
+  private double computeDeadShareScale(Segment segment) {
+    double freeBytes = (double) disk.getLastingBytes();
+    double requiredBytes = (double) (segment.getDiskBytes() - segment.getCooccurrenceBytes());
+    return Math.clamp(freeBytes / (AMPLE_SPACE_RATIO * requiredBytes), MIN_DEAD_SHARE_SCALE, 1);
+  }
+
+  /** Returns limits under which a merge leaves {@code segment} well below its dead share. */
+  private SourceFileLimits getSourceLimits(Segment segment) {
+    return sourceLimits.withMaxUnreferencedShare(
+        sourceLimits.maxUnreferencedShare() * computeDeadShareScale(segment));
+  }
+
   private Candidate<OpenLeaf> createCandidate(OpenLeaf leaf) {
     Segment segment = getSegment(leaf);
     int currentCount = leaf.getCurrentCount();
@@ -319,6 +383,10 @@ final class MergePlanner {
         leaf,
         currentCount,
         1 - segment.estimateUsedShare(currentCount),
+        context.settings().maxDeadShare()
+            * (leaf.getTriedCooccurrenceBytes() == CooccurrenceTask.UNTIL_REWRITE
+                ? MIN_DEAD_SHARE_SCALE
+                : computeDeadShareScale(segment)),
         1 - (double) currentCount / segment.getDocumentCount(),
         segment.isClustered(),
         new Cost(estimateFullDiskBytes(leaf), heapBytes),
@@ -356,7 +424,7 @@ final class MergePlanner {
   private long estimateFullDiskBytes(OpenLeaf leaf) {
     Segment segment = getSegment(leaf);
     return hasSharedDictionary(leaf)
-        ? segment.estimateMergeBytes(leaf.getCurrentCount(), sourceLimits)
+        ? segment.estimateMergeBytes(leaf.getCurrentCount(), getSourceLimits(segment))
         : (long)
             (segment.estimateUsedShare(leaf.getCurrentCount()) * (double) segment.getDiskBytes());
   }
@@ -377,7 +445,7 @@ final class MergePlanner {
    * Returns {@code candidate} with the least disk space in which a merge frees some of its dead
    * bytes: the new index, and one source file unless it has dead documents to drop.
    */
-  private static Candidate<OpenLeaf> limitSourceCopies(Candidate<OpenLeaf> candidate) {
+  private Candidate<OpenLeaf> limitSourceCopies(Candidate<OpenLeaf> candidate) {
     if (candidate.deadShare() < MergePolicy.MIN_RECLAIMED_SHARE) {
       return candidate;
     }
@@ -385,7 +453,7 @@ final class MergePlanner {
     long minCopiedBytes =
         candidate.deadDocumentShare() > MergePolicy.MIN_RECLAIMED_SHARE
             ? 0
-            : segment.getMaxSourceFileCopyBytes();
+            : segment.getMaxSourceFileCopyBytes(getSourceLimits(segment));
     long minBytes = segment.estimateLinkingMergeBytes(candidate.currentCount()) + minCopiedBytes;
     return candidate.withDiskBytes(Math.min(minBytes, candidate.mergeCost().diskBytes()));
   }

@@ -17,6 +17,7 @@ final class MergePolicy {
    *
    * @param currentCount its live documents and tombstones
    * @param deadShare the share of its disk bytes that a merge would free
+   * @param maxDeadShare the {@code deadShare} from which it is due for a rewrite
    * @param deadDocumentShare the share of its columns that a merge would free
    * @param maxEntryCount its documents, dead ones included, plus the later positions of its most
    *     repeated term
@@ -26,16 +27,22 @@ final class MergePolicy {
       T segment,
       int currentCount,
       double deadShare,
+      double maxDeadShare,
       double deadDocumentShare,
       boolean isClustered,
       Cost mergeCost,
       long maxEntryCount,
       long searchCount) {
+    boolean isWasteful() {
+      return deadShare > maxDeadShare;
+    }
+
     Candidate<T> withDiskBytes(long diskBytes) {
       return new Candidate<>(
           segment,
           currentCount,
           deadShare,
+          maxDeadShare,
           deadDocumentShare,
           isClustered,
           new Cost(diskBytes, mergeCost.heapBytes()),
@@ -144,16 +151,15 @@ final class MergePolicy {
     boolean isOutgrown =
         (double) smallerCount
             > settings.maxDeadShare() * (double) (largest.currentCount + smallerCount);
-    boolean isWasteful = largest.deadShare > settings.maxDeadShare();
     boolean isDiskScarce = largest.mergeCost.diskBytes() > limit.diskBytes() / 2;
     return switch (workload) {
       case EXPORTING -> isTierFull;
       case LOADING ->
           isTierFull
               || largest.deadShare > LOADING_DEAD_SHARE_SCALE * settings.maxDeadShare()
-              || (isWasteful && isDiskScarce);
+              || (largest.deadShare > settings.maxDeadShare() && isDiskScarce);
       case SERVING ->
-          isWasteful
+          largest.isWasteful()
               || isOutgrown
               || SearchCostModel.isMergeCostAmortized(merge)
               || (!largest.isClustered

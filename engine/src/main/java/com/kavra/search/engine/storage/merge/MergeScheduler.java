@@ -157,6 +157,7 @@ public final class MergeScheduler {
         leaves.getLeaves().stream().mapToLong(leaf -> leaf.getColumns().getLiveCount()).sum();
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
     reclaimer.recordSample();
+    disk.recordSample(nowNanos);
     cooccurrences.recordSample(nowNanos);
     long searchCount = context.searchCounter().sumThenReset();
     leaves.getLeaves().forEach(leaf -> leaf.addSearches(searchCount));

@@ -63,6 +63,12 @@ public final class MergeBudget {
   /** The inverse of the share of a larger free space that stays for them. */
   private static final int HEADROOM_DIVISOR = 8;
 
+  /** The inverse of the most free space that a merge leaves, on a small disk. */
+  private static final int MERGE_HEADROOM_DIVISOR = 2;
+
+  /** The same for a rewrite, which frees more than it takes. */
+  private static final int REWRITE_HEADROOM_DIVISOR = 4;
+
   /** This share is always available, so that large merges block no small one. */
   private static final int SMALL_MERGE_DIVISOR = 16;
 
@@ -161,7 +167,9 @@ public final class MergeBudget {
   public double computeCooccurrenceShare(long minFullBytes, FreeDisk disk) {
     long limitBytes =
         computeAvailableDiskBytes(
-            disk.addBytes(usedCooccurrenceBytes.get()), /* reservedBytes= */ 0);
+            disk.addBytes(usedCooccurrenceBytes.get()),
+            /* reservedBytes= */ 0,
+            MERGE_HEADROOM_DIVISOR);
     long fullBytes = Math.max(minFullBytes, fullCooccurrenceBytes.get());
     return limitBytes >= fullBytes ? 1 : (double) limitBytes / (double) fullBytes;
   }
@@ -170,15 +178,26 @@ public final class MergeBudget {
   public synchronized Cost getAvailable(FreeDisk disk) {
     long heapLimitBytes = heapLimitSupplier.getAsLong();
     return new Cost(
-        computeAvailableDiskBytes(disk, reserved.diskBytes),
+        computeAvailableDiskBytes(disk, reserved.diskBytes, MERGE_HEADROOM_DIVISOR),
         Math.max(heapLimitBytes - reserved.heapBytes, heapLimitBytes / SMALL_MERGE_DIVISOR));
   }
 
-  private static long computeAvailableDiskBytes(FreeDisk disk, long reservedBytes) {
+  /** Returns the disk space that the rewrite of a segment with many dead documents may take. */
+  public long getRewriteBytes(FreeDisk disk) {
+    return computeAvailableDiskBytes(disk, reserved.diskBytes, REWRITE_HEADROOM_DIVISOR);
+  }
+
+  public long getUsedCooccurrenceBytes() {
+    return usedCooccurrenceBytes.get();
+  }
+
+  private static long computeAvailableDiskBytes(
+      FreeDisk disk, long reservedBytes, int headroomDivisor) {
     long unreservedBytes = disk.usableBytes - reservedBytes;
     long headroomBytes =
         Math.min(
-            unreservedBytes / 2, Math.max(MIN_HEADROOM_BYTES, unreservedBytes / HEADROOM_DIVISOR));
+            unreservedBytes / headroomDivisor,
+            Math.max(MIN_HEADROOM_BYTES, unreservedBytes / HEADROOM_DIVISOR));
     long diskBytes =
         Math.max(unreservedBytes - headroomBytes, disk.usableBytes / SMALL_MERGE_DIVISOR);
     // Once writes are refused, only a merge can end that.
@@ -196,7 +215,10 @@ public final class MergeBudget {
    */
   public synchronized boolean tryReserve(Cost cost, boolean isRewrite, FreeDisk disk) {
     Cost limitedCost = isRewrite && permitsLargeRewrite() ? new Cost(cost.diskBytes, 0) : cost;
-    boolean isAvailable = limitedCost.fits(getAvailable(disk));
+    Cost available = getAvailable(disk);
+    boolean isAvailable =
+        limitedCost.fits(
+            isRewrite ? new Cost(getRewriteBytes(disk), available.heapBytes) : available);
     if (isAvailable) {
       reserved = reserved.add(cost);
       mergeCount++;

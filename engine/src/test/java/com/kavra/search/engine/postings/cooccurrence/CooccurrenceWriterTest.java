@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
-import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.SegmentPostings;
@@ -300,11 +299,7 @@ final class CooccurrenceWriterTest {
   private SegmentCooccurrences openFiles(String baseName, List<String> extensions)
       throws IOException {
     return SegmentCooccurrences.open(
-        directory,
-        new LeafFiles(baseName, extensions),
-        DOCUMENT_COUNT,
-        arena,
-        new DamageRecorder());
+        directory, baseName, extensions, DOCUMENT_COUNT, arena, new DamageRecorder());
   }
 
   private static int countTerms(SegmentCooccurrences indexes, int ordinal) {

@@ -41,7 +41,7 @@ final class MergePolicyTest {
   @Test
   void deadDocumentsAreRemovedUnlessPartitionsAreLeaving() {
     List<Candidate<Integer>> wasteful =
-        List.of(new Candidate<>(0, 10, 0.5, 0.5, true, new Cost(1, 1), 20, 0));
+        List.of(new Candidate<>(0, 10, 0.5, 0.3, 0.5, true, new Cost(1, 1), 20, 0));
 
     assertThat(policy.findMerge(wasteful, Workload.LOADING, UNLIMITED)).isEqualTo(wasteful);
     assertThat(policy.findMerge(wasteful, Workload.EXPORTING, UNLIMITED)).isEmpty();
@@ -50,7 +50,7 @@ final class MergePolicyTest {
   @Test
   void largeSegmentInArrivalOrderIsRewritten() {
     List<Candidate<Integer>> old =
-        List.of(new Candidate<>(0, 1_000_000, 0, 0, false, new Cost(1, 1), 1_000_000, 0));
+        List.of(new Candidate<>(0, 1_000_000, 0, 0.3, 0, false, new Cost(1, 1), 1_000_000, 0));
 
     assertThat(policy.findMerge(old, Workload.SERVING, UNLIMITED)).isEqualTo(old);
     assertThat(findMerge(Workload.SERVING, UNLIMITED, 1_000_000)).isEmpty();
@@ -91,7 +91,8 @@ final class MergePolicyTest {
   }
 
   private static Candidate<Integer> createSearched(int size, long searchCount) {
-    return new Candidate<>(size, size, 0, 0, true, new Cost(150L * size, size), size, searchCount);
+    return new Candidate<>(
+        size, size, 0, 0.3, 0, true, new Cost(150L * size, size), size, searchCount);
   }
 
   /** Each document costs one byte of disk and one of heap. */
@@ -99,7 +100,7 @@ final class MergePolicyTest {
     List<Candidate<Integer>> candidates =
         Arrays.stream(sizes)
             .mapToObj(
-                size -> new Candidate<>(size, size, 0, 0, true, new Cost(size, size), size, 0))
+                size -> new Candidate<>(size, size, 0, 0.3, 0, true, new Cost(size, size), size, 0))
             .toList();
     return policy.findMerge(candidates, workload, limit).stream().map(Candidate::segment).toList();
   }
