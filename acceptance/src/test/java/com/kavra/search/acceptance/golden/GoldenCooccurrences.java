@@ -2,6 +2,7 @@ package com.kavra.search.acceptance.golden;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.io.DamageRecorder;
@@ -12,6 +13,7 @@ import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceWriter;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
+import com.kavra.search.engine.postings.cooccurrence.PositionSet;
 import com.kavra.search.engine.postings.cooccurrence.SegmentCooccurrences;
 import com.kavra.search.engine.postings.cooccurrence.TermIntersection;
 import com.kavra.search.model.FeatureVersion;
@@ -19,13 +21,16 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.NIOFSDirectory;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * Writes and decodes a co-occurrence file. Its checksums have a random seed, so two files of the
@@ -33,7 +38,8 @@ import org.apache.lucene.store.NIOFSDirectory;
  */
 final class GoldenCooccurrences {
   private static final int DOCUMENT_COUNT = 16_384;
-  private static final String FILE_NAME = "0.cooccurrences";
+  private static final int TOPIC_ORDINAL = 1;
+  private static final int TOPIC_COUNT = 200;
 
   /** Each is a word in the titles of the documents whose number it divides. */
   private static final List<Integer> DIVISORS =
@@ -41,11 +47,13 @@ final class GoldenCooccurrences {
 
   private GoldenCooccurrences() {}
 
-  static byte[] writeFile(Path directory) throws IOException {
+  static byte[] writeFile(CooccurrenceFormat format, Path directory) throws IOException {
     try (GoldenEngine engine =
         new GoldenEngine(
             directory,
-            GoldenIndex.createDefinition("{}", "{\"properties\":{\"title\":{\"type\":\"text\"}}}")
+            GoldenIndex.createDefinition(
+                    "{}",
+                    "{\"properties\":{\"title\":{\"type\":\"text\"},\"topic\":{\"type\":\"keyword\"}}}")
                 .schema()
                 .withFeatureVersion(FeatureVersion.V4),
             DOCUMENT_COUNT)) {
@@ -59,11 +67,10 @@ final class GoldenCooccurrences {
             "0",
             postings,
             SegmentCooccurrences.createEmpty(),
-            new CooccurrenceBudget(
-                CooccurrenceFormat.SINGLE_FILE, 1 << 30, 1 << 30, /* mainFieldOrdinal= */ 0),
+            new CooccurrenceBudget(format, 1 << 30, 1 << 30, /* mainFieldOrdinal= */ 0),
             StepRunner.createSerial(() -> {}));
       }
-      return Files.readAllBytes(checkpoint.resolve(FILE_NAME));
+      return Files.readAllBytes(checkpoint.resolve("0." + getExtension(format)));
     }
   }
 
@@ -71,21 +78,63 @@ final class GoldenCooccurrences {
    * Returns the length of {@code content}, the number and the runs of each term, and a hash of each
    * pair's documents.
    */
-  static Map<String, String> decodeFile(byte[] content, Path directory) throws IOException {
-    Path file = Files.write(Files.createTempDirectory(directory, "").resolve(FILE_NAME), content);
+  static Map<String, String> decodeFile(CooccurrenceFormat format, byte[] content, Path directory)
+      throws IOException {
+    Path file =
+        Files.write(
+            Files.createTempDirectory(directory, "").resolve("0." + getExtension(format)), content);
     Map<String, String> values = new TreeMap<>(Map.of("length", Integer.toString(content.length)));
     try (FSDirectory files = new NIOFSDirectory(file.getParent());
         Arena arena = Arena.ofConfined()) {
       FieldCooccurrences field =
           SegmentCooccurrences.open(
-                  files, "0", List.of("cooccurrences"), DOCUMENT_COUNT, arena, new DamageRecorder())
+                  files,
+                  "0",
+                  List.of(getExtension(format)),
+                  DOCUMENT_COUNT,
+                  arena,
+                  new DamageRecorder())
               .findField(/* fieldOrdinal= */ 0);
       for (int lead : DIVISORS) {
         values.put(
             "term " + lead, describeTerm(field, field.findTermNumber(Integer.toString(lead))));
+        if (format == CooccurrenceFormat.PARTS) {
+          values.put(
+              "extension " + lead,
+              describeExtension(field, field.findTermNumber(Integer.toString(lead))));
+        }
       }
     }
     return values;
+  }
+
+  private static String getExtension(CooccurrenceFormat format) {
+    return format == CooccurrenceFormat.PARTS ? "cooccurrences0" : "cooccurrences";
+  }
+
+  /** Returns a hash of the sets of keyword values, repeats and adjacent terms. */
+  private static String describeExtension(FieldCooccurrences field, int number) {
+    CooccurrenceIndex index = field.findIndex(number);
+    if (index == null) {
+      return "no index";
+    }
+    List<PositionSet> sets = new ArrayList<>();
+    for (int topic = 0; topic < TOPIC_COUNT; topic++) {
+      sets.add(index.openKeywordPositions(TOPIC_ORDINAL, new BytesRef(Integer.toString(topic))));
+    }
+    for (int otherNumber = 0; otherNumber < number; otherNumber++) {
+      sets.add(index.openRepeatPositions(otherNumber));
+      sets.add(index.openAdjacentPositions(otherNumber, /* followsLead= */ true));
+      sets.add(index.openAdjacentPositions(otherNumber, /* followsLead= */ false));
+    }
+    sets.removeIf(Objects::isNull);
+    Hasher hasher = Hashing.murmur3_32_fixed().newHasher();
+    for (PositionSet set : sets) {
+      long[] words = new long[Math.ceilDiv(index.getSize(), Long.SIZE)];
+      set.fillWords(0, index.getSize(), words);
+      Arrays.stream(words).forEach(hasher::putLong);
+    }
+    return sets.size() + " sets: " + hasher.hash();
   }
 
   private static String describeTerm(FieldCooccurrences field, int number) {
@@ -114,6 +163,8 @@ final class GoldenCooccurrences {
     return DIVISORS.stream()
         .filter(divisor -> number % divisor == 0)
         .map(divisor -> (divisor + " ").repeat(number % (divisor * divisor) == 0 ? 2 : 1))
-        .collect(Collectors.joining("", "{\"title\":\"", "\"}"));
+        .collect(
+            Collectors.joining(
+                "", "{\"title\":\"", "\",\"topic\":%d}".formatted(number % TOPIC_COUNT)));
   }
 }

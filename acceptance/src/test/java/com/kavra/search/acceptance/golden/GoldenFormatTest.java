@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.TypeToken;
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.model.codec.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -91,19 +93,24 @@ final class GoldenFormatTest {
     assertOutputs("file.column_delta", GoldenEngineFiles.encodeColumnDelta(directory));
   }
 
-  @Test
-  void cooccurrenceFileKeepsItsContent(@TempDir Path directory) throws IOException {
-    byte[] content = GoldenCooccurrences.writeFile(directory);
-    assertOutputs("file.cooccurrence_content", GoldenCooccurrences.decodeFile(content, directory));
+  @ParameterizedTest
+  @CsvSource({
+    "SINGLE_FILE, file.cooccurrences, file.cooccurrence_content",
+    "PARTS, file.cooccurrence_part, file.cooccurrence_part_content"
+  })
+  void cooccurrenceFileKeepsItsContent(
+      CooccurrenceFormat format, String fileName, String contentName, @TempDir Path directory)
+      throws IOException {
+    byte[] content = GoldenCooccurrences.writeFile(format, directory);
+    assertOutputs(contentName, GoldenCooccurrences.decodeFile(format, content, directory));
 
-    List<Sample> storedFiles = GoldenFiles.readGoldens("file.cooccurrences", Sample.class);
+    List<Sample> storedFiles = GoldenFiles.readGoldens(fileName, Sample.class);
     if (storedFiles.isEmpty()) {
-      GoldenFiles.addGolden("file.cooccurrences", new Sample(content, Map.of()), "its bytes");
+      GoldenFiles.addGolden(fileName, new Sample(content, Map.of()), "its bytes");
     }
     for (Sample storedFile : storedFiles) {
       assertOutputs(
-          "file.cooccurrence_content",
-          GoldenCooccurrences.decodeFile(storedFile.bytes(), directory));
+          contentName, GoldenCooccurrences.decodeFile(format, storedFile.bytes(), directory));
     }
   }
 

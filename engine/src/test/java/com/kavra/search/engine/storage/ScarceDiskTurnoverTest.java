@@ -8,7 +8,6 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
@@ -20,14 +19,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A shard whose documents are replaced at random, on a disk of about 1.7 times its size. The files have the
- * proportions of those of 38M listings on 24 GB.
+ * A shard whose documents are replaced at random, on a disk of about 1.7 times its size. The files
+ * have the proportions of those of 38M listings on 24 GB.
  */
 final class ScarceDiskTurnoverTest {
   private static final int DOCUMENT_COUNT = 12_000;
 
-  /** The replaced documents, relative to all. The main job replaces 1.6 times its listings a day. */
-  private static final double TURNOVER = Double.parseDouble(System.getProperty("kavra.turnover", "0.4"));
+  /**
+   * The replaced documents, relative to all. The main job replaces 1.6 times its listings a day.
+   */
+  private static final double TURNOVER =
+      Double.parseDouble(System.getProperty("kavra.turnover", "0.4"));
 
   private static final long UNLIMITED_BYTES = 1L << 40;
   private static final int STEPS_PER_TURNOVER = 80;
