@@ -41,15 +41,13 @@ final class CachedRanking {
 
   /** Looks the ranking up. Returns null if this search or leaf never has one. */
   static @Nullable CachedRanking lookUp(SearchState state, LeafContext context) {
-    RankingQuery query = state.rankingQuery();
     HitCollector collector = state.collector();
     Leaf leaf = context.getLeaf();
-    return query == null
-            || collector == null
-            || leaf.isGrowing()
-            || leaf.getMaxDocument() < MIN_DOCUMENT_COUNT
-        ? null
-        : new CachedRanking(state, context, query, collector);
+    if (collector == null || leaf.isGrowing() || leaf.getMaxDocument() < MIN_DOCUMENT_COUNT) {
+      return null;
+    }
+    RankingQuery query = state.createRankingQuery();
+    return query == null ? null : new CachedRanking(state, context, query, collector);
   }
 
   /** Collects the leaf's hits if the ranking has them all, and returns whether it did. */

@@ -218,7 +218,8 @@ final class LeafPlanner {
         new ColumnOrder(column, order, state.search().getSortedRange()),
         scorer,
         filter,
-        collector);
+        collector,
+        state.usesSortedPrefixes());
   }
 
   private Pruning createScorePruning(HitCollector collector, Scorer scorer, Matcher filter) {

@@ -71,16 +71,16 @@ final class SearchExecution implements ResumableTask<QueryResult> {
     }
     boolean _ = context.resumeLoading(TimeSlice.PREEMPTIBLE, scratch);
     FlatLeaf flat = new FlatLeaf(flatQuery, state.weights(), state, context);
-    HitCollector remainderCollector =
+    FlatLeaf.Remainder ranking =
         state.collector() == null ? null : flat.rankHits(state.collector(), scratch);
     boolean isCounted =
         state.counter().skipIfPastLimit() || flat.tryCountHits(state.counter(), scratch);
-    if (remainderCollector == null && isCounted) {
+    if (ranking == null && isCounted) {
       counters.flatLeaves().increment();
       return null;
     }
     counters.generalLeaves().increment();
-    return new LeafSearch(state.selectRemainder(remainderCollector, isCounted), context);
+    return new LeafSearch(state.selectRemainder(ranking, isCounted), context);
   }
 
   @Override

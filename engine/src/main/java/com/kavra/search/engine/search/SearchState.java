@@ -11,7 +11,6 @@ import com.kavra.search.engine.search.pass.HitCounter;
 import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryParts;
-import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.TermResolver;
 import com.kavra.search.engine.search.rank.LeafRanker;
 import com.kavra.search.engine.search.rank.RankingQuery;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * What the leaves of one search over one snapshot share. Confined to that search.
  *
  * @param collector null if the search returns no hits
- * @param rankingQuery null unless cached rankings can serve the search
+ * @param usesSortedPrefixes whether the general executor builds and reads those of terms
  */
 record SearchState(
     CompiledSearch search,
@@ -39,7 +38,7 @@ record SearchState(
     TermResolver terms,
     IdResolver ids,
     @Nullable HitCollector collector,
-    @Nullable RankingQuery rankingQuery,
+    boolean usesSortedPrefixes,
     HitCounter counter,
     AggregationSet aggregations)
     implements FlatLeaf.Binder {
@@ -60,9 +59,7 @@ record SearchState(
         new TermResolver(snapshot, /* defersPhrases= */ !visitsAllMatches),
         new IdResolver(snapshot, scope.partitions()),
         collector,
-        collector != null && search.getSort().isPlainRelevance()
-            ? RankingQuery.create(query.scored(), weights)
-            : null,
+        /* usesSortedPrefixes= */ true,
         new HitCounter(scope.hitCountLimit()),
         new AggregationSet(search.getAggregations(), scope.terms(), scope.samplesValues()));
   }
@@ -70,25 +67,28 @@ record SearchState(
   /**
    * Returns the state for the part of one leaf's work that the flat executor has left.
    *
-   * @param remainderCollector null if the leaf is ranked
+   * @param ranking null if the leaf is ranked
    */
-  SearchState selectRemainder(@Nullable HitCollector remainderCollector, boolean isCounted) {
+  SearchState selectRemainder(FlatLeaf.@Nullable Remainder ranking, boolean isCounted) {
+    // A count needs every clause.
     return new SearchState(
         search,
         scope,
-        query,
+        ranking != null && isCounted ? new QueryParts(ranking.query(), query.filters()) : query,
         weights,
         terms,
         ids,
-        remainderCollector,
-        rankingQuery,
+        ranking == null ? null : ranking.collector(),
+        usesSortedPrefixes && !(ranking != null && ranking.hasSortedPrefixes()),
         isCounted ? new HitCounter(SearchRequest.TRACK_NO_HITS) : counter,
         aggregations);
   }
 
-  @Override
-  public Matcher bindFilter(QueryPlan filter, LeafContext context) {
-    return createBinder(context, Matcher.ALL).bindMatcher(filter);
+  /** Returns null unless cached rankings can serve the search. */
+  @Nullable RankingQuery createRankingQuery() {
+    return search.getSort().isPlainRelevance()
+        ? RankingQuery.create(query.scored(), weights)
+        : null;
   }
 
   @Override
@@ -96,8 +96,8 @@ record SearchState(
     return SearchScope.matchVisibleDocuments(leaf, scope.partitions());
   }
 
-  /** Returns a binder of the leaf of {@code context}. */
-  LeafBinder createBinder(LeafContext context, Matcher visibleDocuments) {
+  @Override
+  public LeafBinder createBinder(LeafContext context, Matcher visibleDocuments) {
     return new LeafBinder(
         context,
         weights,

@@ -80,6 +80,10 @@ class FlatSearchTest {
       {"multi_match": {"query": "$ $", "fields": ["title^3", "body"], "operator": "and"}}
       {"multi_match": {"query": "$ $", "fields": ["body", "title"], "type": "phrase"}}
       {"multi_match": {"query": "$", "fields": ["title^3", "story"]}}
+      {"multi_match": {"query": "$ $", "fields": ["story^2", "title"]}}
+      {"function_score": {"query": {"match": {"title": "#"}}, "field_value_factor": {"field": "price", "modifier": "log1p"}}}
+      {"function_score": {"query": {"multi_match": {"query": "$", "fields": ["title^2", "body", "story"]}}, "field_value_factor": {"field": "price", "modifier": "sqrt"}}}
+      {"function_score": {"query": {"match_phrase": {"title": "$ $"}}, "boost_mode": "sum", "functions": [{"field_value_factor": {"field": "stock", "modifier": "square", "missing": 500}}, {"filter": {"term": {"tags": "$"}}, "weight": 3}]}}
       {"bool": {"should": [{"term": {"title": {"value": "$", "boost": 9}}}, {"term": {"title": "$"}}, {"term": {"title": {"value": "$", "boost": 0}}}]}}
       """
           .lines()

@@ -20,6 +20,12 @@ final class ColumnScan {
   /** A walk evaluates about this many documents for each hit, since filters reject some. */
   private static final int CANDIDATES_PER_HIT = 2;
 
+  /** The general executor soon finds denser matches in the column's value index. */
+  private static final float MAX_LISTED_DENSITY = 0.002f;
+
+  /** So many candidates cost as much as the general executor's planning and a few buckets. */
+  private static final int MAX_DENSE_COUNT = 3000;
+
   private static final int FIRST_LIST_SIZE = 64;
 
   private ColumnScan() {}
@@ -53,7 +59,8 @@ final class ColumnScan {
         return true;
       }
     }
-    if (listCount > (float) batch.getRemainingCount()) {
+    boolean isDense = matchCount > MAX_LISTED_DENSITY * (float) context.getLeaf().getMaxDocument();
+    if (listCount > (float) batch.getRemainingCount() || (isDense && listCount > MAX_DENSE_COUNT)) {
       return false;
     }
     if (scan == null) {

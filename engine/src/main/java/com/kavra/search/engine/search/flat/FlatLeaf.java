@@ -10,8 +10,11 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.match.ColumnMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.pass.HitCounter;
+import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.rank.ColumnOrder;
+import com.kavra.search.engine.search.score.BoundedFunctions;
+import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermWeight;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
@@ -27,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * that has been reached.
  */
 public final class FlatLeaf {
-  /** About 0.3 ms of candidates. */
-  private static final int MAX_RANKED_CANDIDATES = 8192;
+  /** About 1 ms of candidates, which is the general executor's time for such searches. */
+  private static final int MAX_RANKED_CANDIDATES = 20_000;
 
   private static final int MAX_RANKED_CANDIDATES_PER_HIT = 32;
 
@@ -47,6 +50,7 @@ public final class FlatLeaf {
 
   // By clause. An opened clause is null if the leaf lacks its field, or the index of that.
   private final @Nullable LeafClause[] clauses;
+  private final @Nullable Scorer[] generalScorers;
   private int openedClauseMask;
   private int unindexedClauseMask;
 
@@ -55,12 +59,22 @@ public final class FlatLeaf {
 
   /** Gives the conditions that the two executors evaluate alike. */
   public interface Binder {
-    /** Returns the documents of the leaf of {@code context} that match {@code filter}. */
-    Matcher bindFilter(QueryPlan filter, LeafContext context);
+    /** Returns a binder of the leaf of {@code context}. */
+    LeafBinder createBinder(LeafContext context, Matcher visibleDocuments);
 
     /** Returns the live documents of {@code leaf} in the partitions that are searched. */
     Matcher matchVisibleDocuments(Leaf leaf);
   }
+
+  /**
+   * The ranking that is left to the general executor.
+   *
+   * @param collector ignores the hits that have been collected
+   * @param query the part that scores, without the clauses that have been ranked
+   * @param hasSortedPrefixes whether all of that has prefixes here, which are not worth building
+   *     twice
+   */
+  public record Remainder(HitCollector collector, QueryPlan query, boolean hasSortedPrefixes) {}
 
   /** The loads of {@code context} must not suspend it. */
   public FlatLeaf(FlatQuery query, TermWeight[] weights, Binder binder, LeafContext context) {
@@ -69,32 +83,49 @@ public final class FlatLeaf {
     this.binder = binder;
     this.context = context;
     clauses = new LeafClause[query.clauses.size()];
+    generalScorers = new Scorer[clauses.length];
     filters = new Matcher[query.filters.size() + 1];
   }
 
-  /**
-   * Passes the competitive hits to {@code collector}. Returns null if those were all, and otherwise
-   * the collector to which the general executor must pass the leaf's hits.
-   */
-  public @Nullable HitCollector rankHits(HitCollector collector, Scratch scratch) {
+  /** Passes competitive hits to {@code collector}. Returns null if those were all. */
+  public @Nullable Remainder rankHits(HitCollector collector, Scratch scratch) {
+    BoundedFunctions functions = null;
+    if (query.functions != null) {
+      functions = BoundedFunctions.create(createBinder().bindFunctionSet(query.functions));
+      if (functions == null) {
+        return new Remainder(collector, query.functions, /* hasSortedPrefixes= */ false);
+      }
+    }
     collector.startLeaf(context);
     DistinctCollector distinct = new DistinctCollector(collector);
     int maxCandidateCount =
         MAX_RANKED_CANDIDATES + MAX_RANKED_CANDIDATES_PER_HIT * collector.getLimit();
-    HitBatch batch = new HitBatch(this, distinct, maxCandidateCount, scratch);
-    boolean isComplete = true;
-    for (int index = 0; index < clauses.length && isComplete; index++) {
-      isComplete =
+    HitBatch batch = new HitBatch(this, distinct, functions, maxCandidateCount, scratch);
+    int unrankedMask = 0;
+    for (int index = 0; index < clauses.length; index++) {
+      boolean isRanked =
           query.sortColumn == null
               ? tryRankByScore(index, batch)
               : tryRankByColumn(index, query.sortColumn, batch);
+      unrankedMask |= isRanked ? 0 : 1 << index;
     }
     batch.releaseArrays();
-    return isComplete ? null : distinct.getRemainderCollector();
+    return unrankedMask == 0
+        ? null
+        : new Remainder(
+            distinct.getRemainderCollector(),
+            query.selectClauses(unrankedMask),
+            (unrankedMask & unindexedClauseMask) == 0);
   }
 
   /** Adds the leaf's hits to {@code counter}, or returns false having added none. */
   public boolean tryCountHits(HitCounter counter, Scratch scratch) {
+    int minimumCount = countBySize();
+    if (minimumCount >= counter.getRemainingCount()) {
+      counter.addHits(minimumCount);
+      counter.markInexact();
+      return true;
+    }
     boolean hasSeveralLeads =
         clauses.length > 1
             || query.clauses.getFirst().minimumCount() < query.clauses.getFirst().terms().length;
@@ -158,42 +189,61 @@ public final class FlatLeaf {
     return false;
   }
 
-  /**
-   * Raises {@code scores}, which are those of {@code source}, to those of the best clause. Returns
-   * false if that needs a field without an index.
-   */
-  boolean tryRaiseScores(
-      LeafClause source, int[] documents, int count, float[] scores, Scratch scratch) {
-    if (clauses.length == 1) {
-      return true;
-    }
-    float minScore = Float.POSITIVE_INFINITY;
-    for (int i = 0; i < count; i++) {
-      minScore = Math.min(minScore, scores[i]);
-    }
+  /** Raises {@code scores}, which are those of {@code source}, to those of the best clause. */
+  void raiseScores(LeafClause source, int[] documents, int count, float[] scores, Scratch scratch) {
+    int[] indexes = scratch.borrowInts();
+    int[] selected = scratch.borrowInts();
+    float[] otherScores = scratch.borrowFloats();
     for (int index = 0; index < clauses.length; index++) {
-      if (source == clauses[index]
-          || query.clauses.get(index).computeScoreLimit(weights) <= minScore) {
-        continue;
+      float limit = query.clauses.get(index).computeScoreLimit(weights);
+      int selectedCount = 0;
+      for (int i = 0; i < count && source != clauses[index]; i++) {
+        indexes[selectedCount] = i;
+        selected[selectedCount] = documents[i];
+        selectedCount += scores[i] < limit ? 1 : 0;
       }
-      LeafClause other = findClause(index);
-      if (other != null) {
-        float[] otherScores = scratch.borrowFloats();
-        other.scoreDocuments(documents, count, otherScores, scratch);
-        for (int i = 0; i < count; i++) {
-          scores[i] = Math.max(scores[i], otherScores[i]);
-        }
-        scratch.release(otherScores);
-      } else if (isUnindexed(index)) {
-        return false;
+      if (selectedCount > 0) {
+        scoreClause(index, selected, selectedCount, otherScores, scratch);
+      }
+      for (int i = 0; i < selectedCount; i++) {
+        scores[indexes[i]] = Math.max(scores[indexes[i]], otherScores[i]);
       }
     }
-    return true;
+    scratch.release(otherScores);
+    scratch.release(selected);
+    scratch.release(indexes);
+  }
+
+  private void scoreClause(int index, int[] documents, int count, float[] scores, Scratch scratch) {
+    LeafClause clause = findClause(index);
+    if (clause != null) {
+      clause.scoreDocuments(documents, count, scores, scratch);
+      return;
+    }
+    Scorer scorer = generalScorers[index];
+    if (scorer == null) {
+      scorer = createBinder().bindScorer(query.clausePlans.get(index), Matcher.ALL);
+      generalScorers[index] = scorer;
+    }
+    scorer.score(documents, count, scores, scratch);
+  }
+
+  /** Returns a lower bound of the hits from the size of a term, which is 0 under any filter. */
+  private int countBySize() {
+    Leaf leaf = context.getLeaf();
+    boolean isTermSufficient =
+        query.filters.isEmpty() && query.clauses.getFirst().minimumCount() == 1;
+    LeafClause clause = isTermSufficient ? findClause(0) : null;
+    if (clause == null) {
+      return 0;
+    }
+    int visibleCount = getFilter(query.filters.size()).getMinimumCount(leaf.getMaxDocument());
+    return clause.countMostFrequentTerm() - (leaf.getMaxDocument() - visibleCount);
   }
 
   private boolean tryRankByScore(int clauseIndex, HitBatch batch) {
     TextClause text = query.clauses.get(clauseIndex);
-    if (text.computeScoreLimit(weights) < batch.collector.getMinCompetitiveScore()) {
+    if (text.computeScoreLimit(weights) < batch.getMinTextScore()) {
       return true;
     }
     LeafClause clause = findClause(clauseIndex);
@@ -230,8 +280,10 @@ public final class FlatLeaf {
         return false;
       }
       PositionScan scan = PositionScan.open(clause, rank, lead, batch);
-      if (Math.min(scan.estimateCount(), (float) batch.getMissingCount())
-              > (float) batch.getRemainingCount()
+      float matchCount = scan.estimateCount();
+      float missingCount = (float) batch.getMissingCount();
+      if (Math.min(matchCount, missingCount) > (float) batch.getRemainingCount()
+          || (matchCount < missingCount && hasUnindexedClause())
           || hasRarerKeyword(scan)) {
         return false;
       }
@@ -257,6 +309,13 @@ public final class FlatLeaf {
     return clauses[index];
   }
 
+  private boolean hasUnindexedClause() {
+    for (int index = 0; index < clauses.length; index++) {
+      LeafClause _ = findClause(index);
+    }
+    return unindexedClauseMask != 0;
+  }
+
   private boolean isUnindexed(int clauseIndex) {
     return (unindexedClauseMask >>> clauseIndex & 1) != 0;
   }
@@ -273,11 +332,15 @@ public final class FlatLeaf {
     return filter;
   }
 
+  private LeafBinder createBinder() {
+    return binder.createBinder(context, Matcher.ALL);
+  }
+
   private Matcher bindFilter(QueryPlan plan) {
     if (plan instanceof QueryPlan.InRange(String field, EncodedRange range)) {
       NumericColumn column = context.getLeaf().getColumn(field);
       return column == null ? Matcher.NONE : ColumnMatcher.matchRangeByProbes(column, range);
     }
-    return binder.bindFilter(plan, context);
+    return createBinder().bindMatcher(plan);
   }
 }

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search.flat;
 
+import com.kavra.search.engine.search.plan.QueryParts;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.score.TermWeight;
@@ -15,14 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A search that the flat executor can run: a document matches any of a few {@link TextClause}s and
- * every filter, and scores by its best clause. The order is led by the score or by a numeric
- * column. Immutable.
+ * every filter, and scores by its best clause, which functions of columns may change. The order is
+ * led by the score or by a numeric column. Immutable.
  */
 public final class FlatQuery {
   private static final int MAX_CLAUSE_COUNT = 4;
   private static final int MAX_FILTER_COUNT = 16;
 
   final List<TextClause> clauses = new ArrayList<>(2);
+
+  /** Parallel to {@link #clauses}. */
+  final List<QueryPlan> clausePlans = new ArrayList<>(2);
+
+  /** The node around the clauses, if functions change their score. */
+  final QueryPlan.@Nullable Rescored functions;
 
   /** Each is cheap to bind and to probe. The first are those of {@link #keywords}. */
   final List<QueryPlan> filters = new ArrayList<>();
@@ -38,7 +45,11 @@ public final class FlatQuery {
 
   record Keyword(String field, BytesRef value) {}
 
-  private FlatQuery(@Nullable NumericSortColumn sortColumn, @Nullable EncodedRange sortedRange) {
+  private FlatQuery(
+      QueryPlan.@Nullable Rescored functions,
+      @Nullable NumericSortColumn sortColumn,
+      @Nullable EncodedRange sortedRange) {
+    this.functions = functions;
     this.sortColumn = sortColumn;
     this.sortedRange = sortedRange;
   }
@@ -54,14 +65,25 @@ public final class FlatQuery {
       SortPlan sort,
       @Nullable EncodedRange sortedRange,
       Mapping mapping) {
-    if (!isSupported(sort)) {
+    QueryParts parts = QueryParts.split(query);
+    QueryPlan.Rescored functions =
+        parts.scored() instanceof QueryPlan.Rescored rescored ? rescored : null;
+    if (!isSupported(sort)
+        || (functions != null && !(sort.isLedByRelevance() && isSupported(functions)))) {
       return null;
     }
     FlatQuery flat =
         new FlatQuery(
+            functions,
             sort.columns().getFirst() instanceof NumericSortColumn column ? column : null,
             sortedRange);
-    return flat.tryAddQuery(query, mapping) && flat.tryAddFilter(postFilter) ? flat : null;
+    boolean isFlat =
+        flat.tryAddClauses(functions == null ? parts.scored() : functions.query(), mapping)
+            && flat.tryAddFilter(postFilter);
+    for (QueryPlan.Filtered filtered : parts.filters()) {
+      isFlat = isFlat && flat.tryAddFilters(filtered);
+    }
+    return isFlat ? flat : null;
   }
 
   /** Returns whether {@code weights} are plain BM25, without the base score of a fuzzy word. */
@@ -72,6 +94,22 @@ public final class FlatQuery {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns the query without its filters, with only the clauses that have a bit in {@code mask}.
+   */
+  QueryPlan selectClauses(int mask) {
+    List<QueryPlan> selected = new ArrayList<>();
+    for (int index = 0; index < clausePlans.size(); index++) {
+      if ((mask >>> index & 1) != 0) {
+        selected.add(clausePlans.get(index));
+      }
+    }
+    QueryPlan text = selected.size() == 1 ? selected.getFirst() : new QueryPlan.Max(selected, 0);
+    return functions == null
+        ? text
+        : new QueryPlan.Rescored(text, functions.functions(), functions.definition());
   }
 
   /** The columns of other sorts load field data, which can suspend a search. */
@@ -86,10 +124,17 @@ public final class FlatQuery {
         || (sort.columns().getFirst() instanceof NumericSortColumn && !sort.needsScores());
   }
 
-  private boolean tryAddQuery(QueryPlan plan, Mapping mapping) {
-    if (plan instanceof QueryPlan.Filtered filtered) {
-      return tryAddFilters(filtered) && tryAddQuery(filtered.query(), mapping);
+  private static boolean isSupported(QueryPlan.Rescored plan) {
+    for (QueryPlan.FunctionPlan function : plan.functions()) {
+      if (function.computed() != null
+          || !(function.filter() instanceof QueryPlan.All || isProbedCheaply(function.filter()))) {
+        return false;
+      }
     }
+    return plan.definition().minScore() == null && plan.functions().size() <= MAX_FILTER_COUNT;
+  }
+
+  private boolean tryAddClauses(QueryPlan plan, Mapping mapping) {
     List<QueryPlan> alternatives =
         plan instanceof QueryPlan.Max max && max.tieBreaker() == 0 ? max.clauses() : List.of(plan);
     if (alternatives.isEmpty() || alternatives.size() > MAX_CLAUSE_COUNT) {
@@ -101,6 +146,7 @@ public final class FlatQuery {
         return false;
       }
       clauses.add(clause);
+      clausePlans.add(alternative);
     }
     return true;
   }

@@ -1,6 +1,9 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.search.match.ColumnMatcher;
+import com.kavra.search.engine.search.score.BoundedFunctions;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the competitive hits of one leaf to the search's collector. Not thread-safe. */
 final class HitBatch extends CandidateBatch {
@@ -11,9 +14,41 @@ final class HitBatch extends CandidateBatch {
 
   final DistinctCollector collector;
 
-  HitBatch(FlatLeaf leaf, DistinctCollector collector, int maxCandidateCount, Scratch scratch) {
+  private final @Nullable BoundedFunctions functions;
+
+  /** Bounds the score of the candidates in their clause. */
+  private float maxTextScore;
+
+  // The last result of getMinTextScore, and the collector's score from which it follows.
+  private float minTextScore;
+  private float minFinalScore;
+
+  HitBatch(
+      FlatLeaf leaf,
+      DistinctCollector collector,
+      @Nullable BoundedFunctions functions,
+      int maxCandidateCount,
+      Scratch scratch) {
     super(leaf, maxCandidateCount, scratch);
     this.collector = collector;
+    this.functions = functions;
+  }
+
+  /** Returns the lowest score in a clause with which a document can compete. */
+  float getMinTextScore() {
+    float minScore = collector.getMinCompetitiveScore();
+    if (minScore != minFinalScore) {
+      minFinalScore = minScore;
+      minTextScore = functions == null ? minScore : functions.findMinQueryScore(minScore);
+    }
+    return minTextScore;
+  }
+
+  /**
+   * Records that the candidates that were added since the last call score at most {@code bound}.
+   */
+  void recordTextBound(float bound) {
+    maxTextScore = Math.max(maxTextScore, bound);
   }
 
   /** Precedes the candidates of each lead, whose first batch has {@code firstSize}. */
@@ -27,30 +62,42 @@ final class HitBatch extends CandidateBatch {
     targetSize = Math.min(targetSize + targetSize / 2 + 1, MAX_TARGET_SIZE);
     float[] scores = scratch.borrowFloats();
     long[] keys = scratch.borrowLongs();
-    boolean isEvaluated = true;
     if (leaf.query.sortColumn == null) {
       retainScoredHits(source, provenConditions, scores);
-      isEvaluated = leaf.tryRaiseScores(source, documents, count, scores, scratch);
+      if (leaf.query.clauses.size() > 1) {
+        leaf.raiseScores(source, documents, count, scores, scratch);
+      }
+      if (functions != null) {
+        functions.applyFunctions(documents, count, scores, scratch);
+      }
     } else {
       if ((provenConditions & KEY_CONDITION) == 0) {
         retainCompetitiveKeys(scores, keys);
       }
       retainHits(source, provenConditions);
     }
-    if (isEvaluated && count > 0) {
+    if (count > 0) {
       collector.computeKeys(documents, count, scores, keys);
       collector.collectHits(documents, keys, scores, count);
     }
     scratch.release(keys);
     scratch.release(scores);
-    return isEvaluated;
+    return true;
   }
 
   /** Keeps the hits whose score in {@code source} is competitive, and sets their {@code scores}. */
   private void retainScoredHits(LeafClause source, int provenConditions, float[] scores) {
+    if (functions != null && getMinTextScore() > 0) {
+      count =
+          functions
+              .matchCompetitiveInputs(
+                  maxTextScore, minFinalScore, ColumnMatcher::matchRangeByProbes)
+              .retain(documents, count, scratch);
+    }
+    maxTextScore = 0;
     count = leaf.retainByKeywords(documents, count, provenConditions, scratch);
     source.scoreDocuments(documents, count, scores, scratch);
-    retainScores(scores, collector.getMinCompetitiveScore());
+    retainScores(scores, getMinTextScore());
     int[] candidates = scratch.borrowInts();
     System.arraycopy(documents, 0, candidates, 0, count);
     count = leaf.retainByOtherFilters(documents, count, scratch);

@@ -80,6 +80,13 @@ final class LeafClause {
     return documentCounts[termIndexes[rank]];
   }
 
+  /** Returns a number of documents, live or not, that have the same term. */
+  int countMostFrequentTerm() {
+    return presentCount > 0 && field instanceof SegmentField
+        ? estimateDocumentCount(presentCount - 1)
+        : 0;
+  }
+
   float getWeight(int rank) {
     return clause.getWeight(termIndexes[rank], weights);
   }

@@ -99,7 +99,7 @@ final class ScoreScan {
     for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
       scoreLimit += clause.clause.isPhrase() ? 0 : clause.getWeight(rank);
     }
-    float minScore = batch.collector.getMinCompetitiveScore() - computeRoundingError(scoreLimit);
+    float minScore = batch.getMinTextScore() - computeRoundingError(scoreLimit);
     if (scoreLimit < minScore) {
       return true;
     }
@@ -141,7 +141,7 @@ final class ScoreScan {
   }
 
   private void updateMinScore() {
-    minScore = batch.collector.getMinCompetitiveScore() - roundingError;
+    minScore = batch.getMinTextScore() - roundingError;
   }
 
   private boolean scanRuns() {
@@ -220,7 +220,11 @@ final class ScoreScan {
         loadChunk(positions, position);
       }
       int stop = Math.min(end, chunkEnd);
+      int previousCount = batch.count;
       position = hasChunkPositions ? selectCandidates(position, stop) : stop;
+      if (batch.count > previousCount) {
+        batch.recordTextBound(baseScore + listedWeight * repeatFactor + roundingError);
+      }
       if (batch.isFull()) {
         if (!batch.flushPositions(positions)) {
           return false;

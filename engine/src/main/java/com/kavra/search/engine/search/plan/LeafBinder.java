@@ -327,7 +327,8 @@ public final class LeafBinder {
             plan.scoreMode());
   }
 
-  private Scorer bindFunctions(QueryPlan.Rescored plan, Matcher outerFilter) {
+  /** Returns the functions of {@code plan}, without its query. */
+  public FunctionSet bindFunctionSet(QueryPlan.Rescored plan) {
     List<LeafFunction> functions = new ArrayList<>();
     for (QueryPlan.FunctionPlan function : plan.functions()) {
       FieldMapping field = function.field();
@@ -339,7 +340,11 @@ public final class LeafBinder {
               field == null ? null : context.getLeaf().getColumn(field.name()),
               function.computed() == null ? null : function.computed().openLeaf(context)));
     }
-    FunctionSet functionSet = new FunctionSet(functions, plan.definition());
+    return new FunctionSet(functions, plan.definition());
+  }
+
+  private Scorer bindFunctions(QueryPlan.Rescored plan, Matcher outerFilter) {
+    FunctionSet functionSet = bindFunctionSet(plan);
     int outerMinScoreCount = minScoreCount;
     Scorer inner = bindScorer(plan.query(), outerFilter);
     boolean hasInnerMinScore = minScoreCount > outerMinScoreCount;

@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.engine.search.sort.NumericSortColumn;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +35,16 @@ public record ValuePruning(
       ColumnOrder order,
       @Nullable Scorer scorer,
       Matcher filter,
-      HitCollector collector) {
+      HitCollector collector,
+      boolean usesSortedPrefixes) {
     Matcher hits = scorer == null ? filter : Conjunction.intersect(scorer.getMatcher(), filter);
-    List<TierSource> tiers =
-        leaf.isGrowing()
-            ? List.of()
-            : List.of(
-                new PrefixTierSource(order, collector, hits),
-                new ValueTierSource(order, collector, leaf.getMaxDocument(), hits));
+    List<TierSource> tiers = new ArrayList<>(2);
+    if (!leaf.isGrowing()) {
+      if (usesSortedPrefixes) {
+        tiers.add(new PrefixTierSource(order, collector, hits));
+      }
+      tiers.add(new ValueTierSource(order, collector, leaf.getMaxDocument(), hits));
+    }
     return new ValuePruning(order.column(), order.sort(), scorer, collector, tiers);
   }
 
