@@ -23,6 +23,7 @@ and for JSON in a `.csv` file, and `--encoding` against a byte order mark. Each 
 | A mapped field, one of about 100 common names, or a name above numbers, booleans, codes or URLs (chosen) | An unknown name costs one option. A first row is still misread if a cell is a column name such as `product` that the next 49 rows do not repeat. |
 
 **Cost.** A table of text with only unusual names needs `--header-line 1` or `--id-field`. More files with line breaks in cells need `--quotes`:
-`1,"1,2⏎3,4"` does, and a two-line address with a space after each comma does not.
+`1,"1,2⏎3,4"` does, and a two-line address with a space after each comma does not. The first rule also stopped large, valid exports of descriptions, in which some cell always resembles rows.
+So a file needs no option if at least ten of its cells with line breaks, and at least half, cannot be rows. Two stray quotes that someone types into such a file go unnoticed.
 
 **Test.** `ImportAmbiguityTest`.

@@ -184,4 +184,15 @@ final class ImportAmbiguityTest extends ImportTestCase {
         .contains("line 4", "byte order mark")
         .doesNotContain("--encoding");
   }
+
+  @ParameterizedTest
+  @CsvSource({"9, 1", "10, 0"})
+  void manyCellsWithLineBreaksShowThatQuotesAreDeliberate(int certainCount, int expectedExitCode)
+      throws IOException {
+    String content =
+        "id,description\na,\"Oak\nRed, blue\"\n" + "b,\"Oak\nSeats six\"\n".repeat(certainCount);
+
+    assertThat(importText("a.csv", content, "")).isEqualTo(expectedExitCode);
+    assertThat(server.getDocuments()).hasSize(expectedExitCode == 0 ? 2 : 0);
+  }
 }

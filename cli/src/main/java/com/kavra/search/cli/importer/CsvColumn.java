@@ -146,8 +146,10 @@ final class CsvColumn {
       return;
     }
     numberLikeCount++;
-    hasNonIntegers |=
-        readings.values().stream().allMatch(number -> number.stripTrailingZeros().scale() > 0);
+    hasNonIntegers =
+        hasNonIntegers
+            || readings.values().stream()
+                .allMatch(number -> number.stripTrailingZeros().scale() > 0);
     if (possibleSeparators.retainAll(readings.keySet())
         && readings.containsKey(DecimalSeparator.COMMA)) {
       firstDecimalComma = describeCell(cell, inputName, lineNumber);
@@ -276,6 +278,9 @@ final class CsvColumn {
    * do so from 8 digits. A shorter one, such as {@code 1e+08}, is a round number.
    */
   private static boolean mayBeRoundedCode(String cell) {
+    if (cell.indexOf('+') < 0) {
+      return false;
+    }
     Matcher matcher = SCIENTIFIC_NOTATION.matcher(cell);
     if (!matcher.matches()) {
       return false;

@@ -64,11 +64,12 @@ final class CsvTableLocator {
     table.forEachLine(
         _ -> {},
         line -> {
-          if (csv.hasQuoting() == null) {
-            detector.checkRecord(line);
-          }
+          detector.observeRecord(line);
           observeLine.accept(observer, line);
         });
+    if (csv.hasQuoting() == null) {
+      detector.checkRecords();
+    }
     return observer;
   }
 

@@ -4,19 +4,52 @@ import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.JoinedLine;
 import com.kavra.search.cli.importer.CsvDialect.Line;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two stray quotes are valid CSV, and make one cell of the rows between them. This finds the
  * records whose lines could be such rows.
- *
- * @param quotesPlainCells whether the input's writer quotes cells that do not need it, and so
- *     probably escapes every quote
  */
-record StrayQuoteDetector(CsvTable table, boolean allowsShortRows, boolean quotesPlainCells) {
-  /** Throws if {@code line} is either one row with a line break in a cell, or several rows. */
-  void checkRecord(Line line) {
-    if (line.joinedLines().size() > 1
-        && (enclosesRows(line) || (!quotesPlainCells && startsAndEndsWithRow(line)))) {
+final class StrayQuoteDetector {
+  /**
+   * This many certain line breaks in cells show a writer that quotes, and so escapes, its cells.
+   */
+  private static final int MIN_CERTAIN_RECORD_COUNT = 10;
+
+  private final CsvTable table;
+  private final boolean allowsShortRows;
+  private final boolean quotesPlainCells;
+  private long certainRecordCount;
+  private long ambiguousRecordCount;
+  private @Nullable Line firstAmbiguousRecord;
+
+  /**
+   * @param quotesPlainCells whether the input's writer quotes cells that do not need it, and so
+   *     probably escapes every quote
+   */
+  StrayQuoteDetector(CsvTable table, boolean allowsShortRows, boolean quotesPlainCells) {
+    this.table = table;
+    this.allowsShortRows = allowsShortRows;
+    this.quotesPlainCells = quotesPlainCells;
+  }
+
+  void observeRecord(Line line) {
+    if (line.joinedLines().size() < 2) {
+      return;
+    }
+    if (enclosesRows(line) || (!quotesPlainCells && startsAndEndsWithRow(line))) {
+      ambiguousRecordCount++;
+      firstAmbiguousRecord = firstAmbiguousRecord == null ? line : firstAmbiguousRecord;
+    } else if (line.cellCount() == table.header().cellCount()) {
+      certainRecordCount++;
+    }
+  }
+
+  /** Throws if a record is either one row with a line break in a cell, or several rows. */
+  void checkRecords() {
+    Line line = firstAmbiguousRecord;
+    if (line != null
+        && certainRecordCount < Math.max(MIN_CERTAIN_RECORD_COUNT, ambiguousRecordCount)) {
       throw new CommandException(
           "%s: a pair of double quotes joins %d lines that can be rows; pass --quotes if that is one cell, or else remove the two quotes or pass --no-quotes"
               .formatted(
