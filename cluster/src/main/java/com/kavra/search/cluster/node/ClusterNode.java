@@ -44,6 +44,7 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.replication.GroupId;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.ReplicationService;
+import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.transport.FencedTransport;
@@ -111,6 +112,8 @@ public final class ClusterNode {
             resources.scheduler()::estimateQueueDelayNanos,
             settings.replication(),
             heap.appliedEntries);
+    replication.setSearchTrafficCheck(
+        () -> resources.scheduler().getSearchLoad() != SearchLoad.IDLE);
 
     LocalClusterMap localMap =
         new LocalClusterMap(directory.getInitialMap(), environment.executor());

@@ -83,6 +83,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
 
   private @Nullable Throwable failure;
   private volatile GroupStatus status;
+  private boolean isApplyScheduled;
   private boolean isReplayPrepared;
   private boolean hasFollowerReachedMemoryLimit;
 
@@ -352,6 +353,16 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   /** Called on any thread. */
+  void receiveStoredIndex(NodeId follower, long index) {
+    context.executor().execute(() -> leadership.recordStoredIndex(follower, index));
+  }
+
+  /** Called on any thread, also under the log's lock. */
+  boolean isFarBehind() {
+    return backlogPolicy.isFarBehind();
+  }
+
+  /** Called on any thread. */
   void receiveAppliedPosition(LogPosition position) {
     log.recordPeerAppliedPosition(position);
   }
@@ -512,6 +523,23 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
   }
 
+  /**
+   * Each run schedules the next, and each commit starts a run. Without the flag, the executor's
+   * queue would grow for as long as the replica lags, and delay the installation of flushes.
+   */
+  private void scheduleApply() {
+    if (!isApplyScheduled) {
+      isApplyScheduled = true;
+      context
+          .executor()
+          .execute(
+              () -> {
+                isApplyScheduled = false;
+                applyCommittedEntries();
+              });
+    }
+  }
+
   private void applyGrantedRun() {
     try {
       applyCommittedEntries();
@@ -543,7 +571,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     }
     if (runBytes > 0) {
       // The log may return fewer bytes than it has, and does not announce those entries again.
-      context.executor().execute(this::applyCommittedEntries);
+      scheduleApply();
     }
     return runBytes > 0;
   }
@@ -632,7 +660,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     backlogPolicy.probeDiskIfBacklogged();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     checkpointFallback.requestCheckpointIfPaused(backlogPolicy.isPausedForMemory());
-    context.executor().execute(this::applyCommittedEntries);
+    scheduleApply();
     leadership.expireReports();
     checkpointFallback.waiveCheckpointIfUnavailable(getPeers());
     checkpointInstaller.onTick();

@@ -101,7 +101,8 @@ final class LogEvents implements LogListener {
 
   @Override
   public boolean isNodeHealthy() {
-    return isNodeHealthy.getAsBoolean();
+    GroupReplica<?> target = replica;
+    return isNodeHealthy.getAsBoolean() && (target == null || !target.isFarBehind());
   }
 
   @Override

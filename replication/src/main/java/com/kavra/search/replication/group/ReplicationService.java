@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -70,6 +71,7 @@ public final class ReplicationService {
   private volatile FeatureVersion featureVersion = FeatureVersion.IMPLICIT;
   private volatile Set<NodeId> supersededNodes = Set.of();
   private volatile boolean isNodeHealthy = true;
+  private volatile BooleanSupplier isServingSearches = () -> true;
   private volatile Predicate<GroupId> soleVoterCheck = _ -> true;
   private volatile @Nullable BiFunction<NodeId, GroupId, CompletableFuture<LogEnd>> positionSource;
 
@@ -144,6 +146,11 @@ public final class ReplicationService {
     positionSource = source;
   }
 
+  /** While {@code check} returns false, the node's leaders let a voter apply its log much later. */
+  public void setSearchTrafficCheck(BooleanSupplier check) {
+    isServingSearches = check;
+  }
+
   /** Sets the implementation of {@link LogListener#mayLeadAlone}. */
   public void setSoleVoterCheck(Predicate<GroupId> check) {
     soleVoterCheck = check;
@@ -199,6 +206,7 @@ public final class ReplicationService {
             settings,
             () -> featureVersion,
             node -> supersededNodes.contains(node),
+            () -> isServingSearches.getAsBoolean(),
             phaseTimes);
     return executor.submit(
         () -> {
@@ -296,6 +304,7 @@ public final class ReplicationService {
             settings,
             () -> featureVersion,
             node -> supersededNodes.contains(node),
+            () -> isServingSearches.getAsBoolean(),
             phaseTimes);
     List<NodeId> peers =
         hosts.stream().filter(host -> !host.equals(context.getLocalNode())).toList();
@@ -401,6 +410,11 @@ public final class ReplicationService {
         GroupMessages.PROGRESS,
         (sender, report) ->
             runIfOpen(report.groupId(), replica -> replica.receiveProgress(sender, report)));
+    transport.registerOneWay(
+        GroupMessages.STORED_INDEX,
+        (sender, report) ->
+            runIfOpen(
+                report.groupId(), replica -> replica.receiveStoredIndex(sender, report.index())));
     transport.registerOneWay(
         GroupMessages.APPLIED_POSITION,
         (_, report) ->

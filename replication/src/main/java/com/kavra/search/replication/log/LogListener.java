@@ -33,8 +33,8 @@ public interface LogListener {
   CompletableFuture<Void> awaitEventsHandled();
 
   /**
-   * Returns false while the node is cold, slow or stopping. The member then reports itself unfit to
-   * lead.
+   * Returns false while the node is cold, slow or stopping, or the replica has many committed
+   * entries to apply. The member then reports itself unfit to lead.
    */
   default boolean isNodeHealthy() {
     return true;

@@ -64,6 +64,9 @@ public interface ReplicatedLog {
    */
   long getRevokedIndex(NodeId follower);
 
+  /** Returns whether the log may grow while its entries wait to be applied. */
+  boolean hasSpaceForUnappliedEntries();
+
   /**
    * On the leader, changes the voters by adding or removing one, which is not the leader. An added
    * node counts only once it has caught up.

@@ -59,6 +59,13 @@ final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasSpaceForUnappliedEntries() {
+    synchronized (store) {
+      return store.hasSpaceForUnappliedEntries();
+    }
+  }
+
+  @Override
   public long getRevokedIndex(NodeId follower) {
     synchronized (store) {
       return member.getRevokedIndex(follower);

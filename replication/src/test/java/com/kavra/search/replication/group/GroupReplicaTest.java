@@ -350,6 +350,38 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void followerThatIsFarBehindReportsItsStoredIndexAndNeitherLeadsNorStopsWrites() {
+    List<Long> storedIndexes = new ArrayList<>();
+    group.network.addListener(
+        it -> {
+          if (it.body() instanceof GroupMessages.StoredIndex report) {
+            storedIndexes.add(report.index());
+          }
+        });
+    Hold leases =
+        group.network.holdMessages(
+            it -> it.typeName().equals(GroupMessages.LEASE_CHECKPOINT.name()));
+    follower.stateMachine.requireCheckpointFor(0);
+    follower.stateMachine.backlogBytes = 1;
+    for (int value = 0; value < 100; value++) {
+      simulator.waitFor(leader.append(value));
+    }
+    simulator.runFor(Duration.ofMillis(1500));
+
+    assertThat(storedIndexes).endsWith(leader.getGroup().getAppliedIndex());
+    assertThat(leader.getGroup().getFollowerProgress())
+        .hasSize(2)
+        .allMatch(it -> it.backlogBytes() == 0);
+    assertRefused(leader.getGroup().transferLeadership(follower.id), Reason.BUSY);
+
+    follower.stateMachine.backlogBytes = 0;
+    leases.release();
+    simulator.waitUntil(() -> follower.stateMachine.getPublishedCount() == 100);
+    simulator.runFor(Duration.ofMillis(500));
+    simulator.waitFor(leader.getGroup().transferLeadership(follower.id));
+  }
+
+  @Test
   void answersEveryReaderWhenRoundsPileUp() {
     Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));
     List<CompletableFuture<Void>> barriers = new ArrayList<>();

@@ -41,6 +41,11 @@ record ObservedLog(ReplicatedLog log, Consumer<LogEntry.Configuration> listener)
   }
 
   @Override
+  public boolean hasSpaceForUnappliedEntries() {
+    return log.hasSpaceForUnappliedEntries();
+  }
+
+  @Override
   public long getRevokedIndex(NodeId follower) {
     return log.getRevokedIndex(follower);
   }

@@ -7,6 +7,7 @@ import com.kavra.search.replication.RefusedException;
 import com.kavra.search.replication.RefusedException.Reason;
 import com.kavra.search.replication.ReplicatedGroup;
 import com.kavra.search.replication.group.state.AppliedLog;
+import com.kavra.search.replication.group.state.BacklogPolicy;
 import com.kavra.search.replication.group.state.ElectionId;
 import com.kavra.search.replication.group.state.GroupContext;
 import com.kavra.search.replication.group.state.GroupRecord;
@@ -178,6 +179,13 @@ public final class GroupLeader<R> {
       yieldLeadership(_ -> true);
     } else if (isBacklogStalled) {
       yieldLeadership(progress -> !progress.isBacklogStalled());
+    } else if (!isReady()) {
+      // A replica that has stored far more than it has applied can win an election.
+      long minIndex = appliedLog.getIndex() + 4L * BacklogPolicy.MAX_LAG_ENTRY_COUNT;
+      if (tracker.getFollowerProgress().stream()
+          .anyMatch(progress -> progress.appliedIndex() > minIndex)) {
+        yieldLeadership(progress -> progress.appliedIndex() > minIndex);
+      }
     }
     advance();
   }

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group.leader;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.FollowerProgress;
@@ -59,7 +60,8 @@ public final class Leadership<R> {
     this.isApplyBlocked = isApplyBlocked;
     this.failureHandler = failureHandler;
     tracker = new AcknowledgementTracker(context.getLocalNode(), log::getRevokedIndex);
-    lagThrottle = new LagThrottle(context.settings().getMaxVoterLagBytes());
+    lagThrottle =
+        new LagThrottle(context.settings().getMaxVoterLagBytes(), context.isServingSearches());
   }
 
   public long getTerm() {
@@ -161,6 +163,16 @@ public final class Leadership<R> {
               backlogPolicy.stateMachine().getFreeHeapBytes(),
               MAX_HEAP_BYTES);
       context.transport().sendOneWay(leaderNode, GroupMessages.PROGRESS, report);
+      if (backlogPolicy.isFarBehind()
+          && context.featureVersion().get().isAtLeast(FeatureVersion.V6)
+          && log.hasSpaceForUnappliedEntries()) {
+        context
+            .transport()
+            .sendOneWay(
+                leaderNode,
+                GroupMessages.STORED_INDEX,
+                new GroupMessages.StoredIndex(context.groupId(), log.getDurableCommitIndex()));
+      }
       if (report.backlogBytes() > 0 && !isPollingBacklog) {
         pollBacklog(backlogPolicy, isRunning);
       }
@@ -208,6 +220,10 @@ public final class Leadership<R> {
         progress.node(), progress.appliedIndex(), context.getMonotonicNanos());
     followerProgress = tracker.getFollowerProgress();
     runIfLeader(GroupLeader::advance);
+  }
+
+  public void recordStoredIndex(NodeId follower, long index) {
+    lagThrottle.recordStoredIndex(follower, index);
   }
 
   public void expireReports() {

@@ -11,6 +11,7 @@ import com.kavra.search.transport.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ public record GroupContext(
     ReplicationSettings settings,
     Supplier<FeatureVersion> featureVersion,
     Predicate<NodeId> isSuperseded,
+    BooleanSupplier isServingSearches,
     PhaseTimes phaseTimes) {
 
   public static final Duration TICK_INTERVAL = Duration.ofSeconds(1);

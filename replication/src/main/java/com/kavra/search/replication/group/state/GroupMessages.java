@@ -35,6 +35,12 @@ public final class GroupMessages {
   public record AppliedPosition(GroupId groupId, LogPosition position) {}
 
   /**
+   * Sent with each {@link ProgressReport} by a follower that has stored far more than it has
+   * applied, and has the disk space to continue.
+   */
+  public record StoredIndex(GroupId groupId, long index) {}
+
+  /**
    * {@code committedPosition} lets a peer without a leader apply its log up to {@code
    * minimumIndex}.
    */
@@ -104,6 +110,18 @@ public final class GroupMessages {
                   new AppliedPosition(
                       GroupId.CODEC.read(reader),
                       new LogPosition(reader.readVarLong(), reader.readVarLong()))));
+
+  /** Since feature version 6. */
+  public static final OneWayMessageType<StoredIndex> STORED_INDEX =
+      new OneWayMessageType<>(
+          "group.stored_index",
+          Lane.QUORUM,
+          Codec.of(
+              (writer, report) -> {
+                GroupId.CODEC.write(writer, report.groupId);
+                writer.writeVarLong(report.index);
+              },
+              reader -> new StoredIndex(GroupId.CODEC.read(reader), reader.readVarLong())));
 
   public static final MessageType<CheckpointRequest, CheckpointOffer> LEASE_CHECKPOINT =
       new MessageType<>(

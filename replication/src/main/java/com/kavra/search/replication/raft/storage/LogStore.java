@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class LogStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStore.class);
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+  private static final long MAX_UNAPPLIED_BYTES = 16L << 30;
   private static final long MAX_DEFERRED_BYTES = 1L << 20;
   private static final long MAX_ORDINARY_ENTRY_BYTES = 2L << 20;
 
@@ -77,6 +78,7 @@ public final class LogStore {
 
   private volatile long unflushedBytes;
   private long remainingCatchUpBytes;
+  private long measuredLogBytes;
   private boolean isCheckingFreeSpace;
 
   /** The value of {@link LogMemory#getAppendedBytes} at which the disk is full. */
@@ -288,6 +290,13 @@ public final class LogStore {
     return remainingCatchUpBytes > 0;
   }
 
+  /** Returns whether the free space, after the next checkpoints, could hold the log once more. */
+  public boolean hasSpaceForUnappliedEntries() {
+    return measuredLogBytes
+        < Math.min(
+            MAX_UNAPPLIED_BYTES, freeDiskBytes - unflushedBytes - 16 * settings.minFreeDiskBytes());
+  }
+
   public void setVote(Vote newVote) {
     vote = newVote;
     enqueueOperation(() -> files.writeVote(newVote));
@@ -428,6 +437,7 @@ public final class LogStore {
             freeDiskBytes = freeBytes;
             maxAppendedBytes = LongMath.saturatedAdd(appendedBytes, freeBytes);
             remainingCatchUpBytes = Math.min(settings.maxCatchUpBytes(), freeBytes / 2) - logBytes;
+            measuredLogBytes = logBytes;
             isCheckingFreeSpace = false;
           }
         });

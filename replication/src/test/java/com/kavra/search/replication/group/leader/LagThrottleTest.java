@@ -13,7 +13,10 @@ final class LagThrottleTest {
   private static final int ENTRY_BYTES = 1000;
   private static final int MAX_LAG_ENTRIES = 500;
 
-  private final LagThrottle throttle = new LagThrottle((long) MAX_LAG_ENTRIES * ENTRY_BYTES);
+  private boolean isServingSearches;
+  private boolean hasDiskSpace;
+  private final LagThrottle throttle =
+      new LagThrottle((long) MAX_LAG_ENTRIES * ENTRY_BYTES, () -> isServingSearches);
   private long nowMillis;
   private long leaderIndex;
   private long followerIndex;
@@ -24,6 +27,28 @@ final class LagThrottleTest {
 
     assertThat(leaderIndex - followerIndex).isLessThan(MAX_LAG_ENTRIES * 6 / 5);
     assertThat(followerIndex).isEqualTo(10_000);
+  }
+
+  /** The lag grows past the marks that a leader usually keeps. */
+  @Test
+  void voterThatStoresItsEntriesDelaysNothingUntilItsDiskFills() {
+    hasDiskSpace = true;
+    assertThat(runLoad(60_000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER)))
+        .isEqualTo(60_000);
+
+    hasDiskSpace = false;
+    runLoad(1000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER));
+    assertThat(runLoad(1000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER)))
+        .isBetween(400L, 500L);
+  }
+
+  @Test
+  void voterThatStoresItsEntriesStaysWithinTheLimitBesideSearches() {
+    hasDiskSpace = true;
+    isServingSearches = true;
+    runLoad(20_000, /* millisPerAppliedEntry= */ 2, List.of(FOLLOWER));
+
+    assertThat(leaderIndex - followerIndex).isLessThan(MAX_LAG_ENTRIES * 6 / 5);
   }
 
   @Test
@@ -51,6 +76,9 @@ final class LagThrottleTest {
       }
       if (nowMillis % millisPerAppliedEntry == 0 && followerIndex < leaderIndex) {
         throttle.recordProgress(FOLLOWER, ++followerIndex, nowNanos);
+        if (hasDiskSpace) {
+          throttle.recordStoredIndex(FOLLOWER, leaderIndex);
+        }
       }
     }
     return leaderIndex - startIndex;
