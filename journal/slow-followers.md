@@ -50,10 +50,27 @@ in a profile of one node, the writer took 6 µs of CPU for a listing.
 
 A follower that is over 4 MiB behind reads each entry from its log file, in two calls. Both took the lock that the log holds through each append and fsync, and a loading
 follower syncs without a pause. So lagging made a follower slower, on a disk that merges kept busy. Reads now take a lock of their own, which only truncations share.
-`LogStoreTest.readsEarlierEntriesWhileAWriteHangs` has the case. We found this by reading the code, and did not trace the full-size run.
+`LogStoreTest.readsEarlierEntriesWhileAWriteHangs` has the case. We found this by reading the code. Stacks of a later load on 40 machines showed the writer blocked there.
 
 | Other option | Outcome |
 |---|---|
 | Sum the heap accounts once for each 16 KiB, not three times for each document | Built. They were 15% of the writer's samples. |
 | Prepare the next entry while the current one is applied | Not built. The writer spent 14% of its time preparing documents, and 23% waiting for the token stages on 5 busy cores. |
-| Allow a lag of 512 MiB, so that changing speeds average out | Rejected. If the leader fails, writes stop until that follower has caught up. |
+
+## A slow follower applies later
+
+That load, of 500M listings in 13 shards, still ran at 42,000 listings a second for each shard, with 61% of the cores idle. Batches waited 72 ms on one leader, and 1 to 2 ms on most.
+One of its followers had lost 4.2 of 8 cores to its host, and its writer thread got 0.3 of a core. A commit waited 4.6 s for that thread, and 2.5M documents were buffered.
+
+The 4.6 s were a bug. Each run of entries scheduled the next, and each commit and tick started another such chain, so the queue grew for as long as the replica lagged.
+Every finished flush waited in it. There is now one chain.
+
+No change makes such a machine fast, so the leader must not wait for it.
+
+| Option | Outcome |
+|---|---|
+| Let it fall out of the log, and copy a checkpoint | Rejected. The shard would have two copies meanwhile, a copy during a load is outdated when it ends, and it may not fit beside the old replica. |
+| Let it store the log at full speed, and apply it later | Chosen. All three copies stay durable, and in a load the unapplied log takes about the space of the segments that it will become. |
+| The same beside searches | Rejected. A write needs a majority that has *applied* it, so the loss of another voter stops writes until this one has caught up. A load can wait for minutes, and a shop cannot. |
+
+The load then ends at the speed of each shard's faster two copies. The slow copy serves later, and health is yellow until then.

@@ -48,6 +48,8 @@ outcome is *unknown* if the leader changed, or 10 s passed, before the acknowled
 | The leader's node has lost 15% of its CPU time for 20 s, and a healthy voter that leads fewer shards at most half as much for 6 s | The leader hands over to that voter. |
 | Heartbeats queue behind large entries | The leader sends keep-alives on the control connection, which also carries votes. They prevent elections for up to 10 s without a response. |
 | A running voter is 128 MiB behind | Writes queue on the leader, and proceed at 90% of that voter's speed. A voter that applies nothing for 1 s is ignored. |
+| The same, while the leader's node serves no searches | From feature version 6, only what the voter has not *stored* counts, while its log is under 16 GiB and 1 GiB less than its free space. If another voter fails meanwhile, writes stop until this one has caught up. |
+| A voter has over 64 committed entries to apply | It is unfit to lead, and hands over if it wins an election 256 entries behind a follower. While it has that disk space, its full write buffer pauses only itself. |
 | A search replica is slow, its write buffer is full, or its columns are 50% past [their limit](memory.md) | It falls behind, and reads go to other replicas. For its columns it copies a newer checkpoint each minute, so it resumes after deletes. |
 
 Search replicas are Raft learners. The cluster map names them; the log does not. They receive only committed entries,
