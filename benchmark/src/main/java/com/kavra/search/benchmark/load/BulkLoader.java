@@ -72,7 +72,8 @@ public final class BulkLoader {
 
   private void sendBatches(int batchCount, IntFunction<List<Update>> batches) {
     // A request waits for its slowest shard, so more shards need more requests in flight.
-    int concurrency = Math.clamp(client.getUrls().size() / 2, MIN_CONCURRENCY, MAX_CONCURRENCY);
+    int concurrency =
+        Math.clamp(client.getUrls().size() * 3L / 2, MIN_CONCURRENCY, MAX_CONCURRENCY);
     AtomicInteger nextBatch = new AtomicInteger();
     Runnable sender =
         () -> {
