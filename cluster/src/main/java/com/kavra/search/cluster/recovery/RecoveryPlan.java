@@ -199,7 +199,7 @@ public record RecoveryPlan(
         membership.isChanging()
             && surveys.values().stream()
                 .noneMatch(survey -> survey.ledGroups().contains(getGroupId(shard)));
-    List<NodeId> votingNodes = omitAbstainingNodes(map, groupId, membership, candidates, surveys);
+    List<NodeId> votingNodes = omitAbstainingNodes(groupId, membership, candidates, surveys);
     long lostMemberCount =
         membership.getVotersAndJoiners().stream()
             .filter(node -> !votingNodes.contains(node))
@@ -217,7 +217,6 @@ public record RecoveryPlan(
 
   /** An abstention ends by itself if every voter remains, or if the group has a leader. */
   private static List<NodeId> omitAbstainingNodes(
-      ClusterMap map,
       GroupId groupId,
       GroupMembership membership,
       List<NodeId> candidates,
