@@ -135,6 +135,24 @@ final class FrameScenarioTest {
     assertThat(countingRoundCount).isLessThan(cluster.getNodes().size() - 2);
   }
 
+  @Test
+  void oneCountingRoundGivesEveryNodeTheHintsOfANewTerm() {
+    startCluster(5, 9, 3, SimulationSettings.DEFAULT);
+    for (int i = 0; i < 20; i++) {
+      simulator.waitFor(workload.indexDocument(cluster.getNodes().getFirst(), "id-" + i));
+    }
+    long countingRoundCount = 0;
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ 20);
+      simulator.runFor(Duration.ofSeconds(1));
+      countingRoundCount +=
+          node.getClusterNode().getSearchService().getStatistics().getExactRoundCount();
+    }
+
+    assertThat(countingRoundCount).isEqualTo(1);
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("kavra.seed.count", 4));
   }

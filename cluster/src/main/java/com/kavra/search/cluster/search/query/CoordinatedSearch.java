@@ -227,7 +227,14 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         .thenApply(
             values -> {
               if (usesHints) {
-                service.getHints().recordValues(index.id(), keys, values.values(), guess);
+                service
+                    .getHints()
+                    .recordValues(
+                        index.id(),
+                        keys,
+                        values.values(),
+                        guess,
+                        /* isShared= */ plan.routes().size() > 1);
               }
               return createCountedIndex(plan, indexSearch, values);
             });

@@ -12,6 +12,8 @@ import com.kavra.search.engine.search.statistics.CountRounding;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.ClusterMap;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guesses the statistics of a search, so that it needs no counting round. The replies carry the
  * true counts, and the search repeats if their rounded sum differs. So a hint never decides a score
- * (I7). A node learns from the searches that it coordinates, and from the far more that it serves.
- * See journal/guessed-statistics.md. Thread-safe.
+ * (I7). A node learns from the searches that it coordinates, from the far more that it serves, and
+ * from {@link HintExchange}. See journal/guessed-statistics.md. Thread-safe.
  */
 public final class StatisticsHints {
   /**
@@ -49,9 +51,18 @@ public final class StatisticsHints {
   private final SnapshotSearcher searcher;
   private final HintTable hints;
   private final LongSupplier nanoClock;
+  private final LongLongBiConsumer publisher;
   private final Map<IndexId, GuessOutcomes> outcomesByIndex = new ConcurrentHashMap<>();
 
-  StatisticsHints(SnapshotSearcher searcher, long maxBytes, LongSupplier nanoClock) {
+  /**
+   * Creates empty hints. {@code publisher} gets the key hash and value of each one worth sharing.
+   */
+  StatisticsHints(
+      SnapshotSearcher searcher,
+      long maxBytes,
+      LongSupplier nanoClock,
+      LongLongBiConsumer publisher) {
+    this.publisher = publisher;
     this.searcher = searcher;
     this.nanoClock = nanoClock;
     hints = new HintTable(maxBytes);
@@ -107,9 +118,16 @@ public final class StatisticsHints {
    * Records the true, rounded {@code values} of {@code keys}.
    *
    * @param guess what {@link #guessStatistics} gave for this search, whether or not it was used
+   * @param isShared whether other nodes need the hints, which they do not for an index of one shard
    */
   public void recordValues(
-      IndexId indexId, List<StatisticsKey> keys, long[] values, @Nullable SearchStatistics guess) {
+      IndexId indexId,
+      List<StatisticsKey> keys,
+      long[] values,
+      @Nullable SearchStatistics guess,
+      boolean isShared) {
+    // Where guesses are mostly wrong, a hint is outdated before it reaches another node.
+    boolean publishesChanges = isShared && guess != null && isLikelyRight(indexId, guess);
     if (guess != null) {
       outcomesByIndex
           .computeIfAbsent(indexId, _ -> new GuessOutcomes())
@@ -117,7 +135,24 @@ public final class StatisticsHints {
     }
     long nowTicks = getNowTicks();
     for (int i = 0; i < values.length; i++) {
-      hints.putHint(HintTable.hashKey(indexId, keys.get(i)), values[i], nowTicks);
+      long keyHash = HintTable.hashKey(indexId, keys.get(i));
+      long hint = hints.findHint(keyHash, nowTicks);
+      hints.putHint(keyHash, values[i], nowTicks);
+      if (hint == HintTable.NO_HINT
+          ? isShared
+          : publishesChanges && HintTable.getValue(hint) != values[i]) {
+        publisher.accept(keyHash, values[i]);
+      }
+    }
+  }
+
+  /** Takes a hint of another node, unless this node's own may be newer. */
+  void receiveHint(long keyHash, long value, Duration maxAge) {
+    long nowTicks = getNowTicks();
+    long hint = hints.findHint(keyHash, nowTicks);
+    if (hint == HintTable.NO_HINT
+        || HintTable.getAgeTicks(hint) > maxAge.toNanos() / HintTable.TICK_NANOS) {
+      hints.putHint(keyHash, value, nowTicks);
     }
   }
 
@@ -186,7 +221,7 @@ public final class StatisticsHints {
     Function<long[], Verification> verification =
         fuzzyValues -> {
           long[] values = ShardCounts.computeStatistics(keys, counts, fuzzyValues);
-          recordValues(indexId, keys, values, guess);
+          recordValues(indexId, keys, values, guess, /* isShared= */ usedGuess);
           boolean areScoresValid =
               usedGuess ? Arrays.equals(guess.values(), values) : counts.size() == 1;
           if (areScoresValid) {

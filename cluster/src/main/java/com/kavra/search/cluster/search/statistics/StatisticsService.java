@@ -49,11 +49,14 @@ public final class StatisticsService {
   public StatisticsService(SearchEnvironment environment, ReadServer server) {
     HeapAccount account = environment.scheduler().getHeapAccounts().termStatistics;
     cache = new CountCache(Math.min(account.getMaxBytes() / 2, MAX_CACHE_BYTES));
+    HintExchange exchange = new HintExchange(environment);
     hints =
         new StatisticsHints(
             environment.searcher(),
             Math.min(account.getMaxBytes() / 2, MAX_HINT_BYTES),
-            environment.executor()::getMonotonicNanos);
+            environment.executor()::getMonotonicNanos,
+            exchange::publishHint);
+    exchange.registerReceiver(hints::receiveHint);
     reads = new StatisticsReads(server, environment.searcher());
     pointInTimeCounts = new PointInTimeCounts(reads);
     exactStatistics =

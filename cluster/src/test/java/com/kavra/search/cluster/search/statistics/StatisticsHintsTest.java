@@ -8,7 +8,9 @@ import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.plan.StatisticsKey.Kind;
 import com.kavra.search.model.IndexId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +20,10 @@ final class StatisticsHintsTest {
   private static final long DOCUMENT_COUNT = 1 << 24;
 
   private long nowNanos = -Duration.ofSeconds(5).toNanos();
+  private final Map<Long, Long> publishedValues = new HashMap<>();
   private final StatisticsHints hints =
-      new StatisticsHints(new LeafSearcher(new SearchCache(0)), MAX_BYTES, () -> nowNanos);
+      new StatisticsHints(
+          new LeafSearcher(new SearchCache(0)), MAX_BYTES, () -> nowNanos, publishedValues::put);
 
   @Test
   void termWithoutAHintIsGuessedToBeAbsentOnceItsFieldIsKnown() {
@@ -89,6 +93,32 @@ final class StatisticsHintsTest {
   }
 
   @Test
+  void onlyNewAndCorrectedHintsArePublished() {
+    countTerm("oak", 50);
+    publishedValues.clear();
+
+    countTerm("oak", 50);
+    countTerm("pine", 7);
+    assertThat(publishedValues.values()).containsExactly(7L);
+
+    countTerm("oak", 51);
+    assertThat(publishedValues.values()).containsExactlyInAnyOrder(7L, 51L);
+  }
+
+  @Test
+  void publishedHintReplacesOnlyAnOlderOne() {
+    countTerm("oak", 50);
+    long keyHash = HintTable.hashKey(INDEX_ID, listKeys("oak").getLast());
+    nowNanos += Duration.ofSeconds(1).toNanos();
+
+    hints.receiveHint(keyHash, 49, /* maxAge= */ Duration.ofSeconds(2));
+    assertThat(guessFrequency("oak")).isEqualTo(50);
+
+    hints.receiveHint(keyHash, 51, /* maxAge= */ Duration.ofMillis(250));
+    assertThat(guessFrequency("oak")).isEqualTo(51);
+  }
+
+  @Test
   void tableGrowsToItsLimitAndKeepsTheRecentHints() {
     assertThat(hints.getMemoryBytes()).isLessThan(MAX_BYTES / 100);
     int termCount = 300_000;
@@ -109,7 +139,11 @@ final class StatisticsHintsTest {
   private void countTerm(String term, long frequency) {
     List<StatisticsKey> keys = listKeys(term);
     hints.recordValues(
-        INDEX_ID, keys, listValues(frequency), hints.guessStatistics(INDEX_ID, keys));
+        INDEX_ID,
+        keys,
+        listValues(frequency),
+        hints.guessStatistics(INDEX_ID, keys),
+        /* isShared= */ true);
   }
 
   private long guessFrequency(String term) {
