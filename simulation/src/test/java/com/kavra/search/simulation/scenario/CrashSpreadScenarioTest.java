@@ -4,6 +4,7 @@ import static com.kavra.search.simulation.cluster.SimulatedCluster.INDEX_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.job.JobService;
+import com.kavra.search.cluster.metadata.MetadataReplica;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.document.WriteRequest;
 import com.kavra.search.model.job.JobAction;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -290,11 +292,19 @@ final class CrashSpreadScenarioTest {
         .getNetwork()
         .addListener(
             message -> {
-              SimulatedNode node = cluster.findController().orElse(null);
               if (!message.typeName().equals("controller.request")
-                  || !message.body().toString().contains("CreateIndex")
-                  || node == null
-                  || !node.getName().equals(message.toHost())
+                  || !message.body().toString().contains("CreateIndex")) {
+                return;
+              }
+              SimulatedNode node =
+                  cluster.getNodes().stream()
+                      .filter(
+                          receiver ->
+                              receiver.getName().equals(message.toHost())
+                                  && isController(cluster, receiver))
+                      .findFirst()
+                      .orElse(null);
+              if (node == null
                   || affectedNodes.size() == maxCount
                   || affectedNodes.contains(node)) {
                 return;
@@ -306,6 +316,13 @@ final class CrashSpreadScenarioTest {
               cluster.getSimulator().schedule(stall.plusSeconds(2), node::ensureRunning);
             });
     return affectedNodes;
+  }
+
+  /** A new controller takes requests before the map names it. */
+  private static boolean isController(SimulatedCluster cluster, SimulatedNode node) {
+    var group = node.isRunning() ? node.getClusterNode().findGroup(MetadataReplica.GROUP_ID) : null;
+    return cluster.findController().equals(Optional.of(node))
+        || (group != null && node.getId().equals(group.getStatus().leader()));
   }
 
   private static CompletableFuture<Void> startCreation(NodeClient client) {
