@@ -35,6 +35,10 @@ final class LeaderRelocator {
   private static final int SAMPLES_PER_COMPARISON = 4;
   private static final int MIN_COMPARISON_COUNT = 3;
   private static final double MIN_RATIO_TO_SUCCESSOR = 2;
+
+  /** A smaller or busier machine may lose no CPU time, and still be the slower leader. */
+  private static final double MIN_SPARE_CORES = 0.5;
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
   private final NodeEnvironment environment;
@@ -94,10 +98,25 @@ final class LeaderRelocator {
               .filter(voter -> listLedShards(map, voter).size() < ledShards.size())
               .min(Comparator.comparingDouble(this::findHighestLoss));
       if (successor.isPresent()) {
-        transferLeadership(shard, successor.get());
+        transferIfNotBusy(shard, map.getNode(successor.get()));
         return;
       }
     }
+  }
+
+  private void transferIfNotBusy(ShardInfo shard, NodeInfo successor) {
+    losses.clear();
+    comparisons.clear();
+    var _ =
+        environment
+            .askNodes(List.of(successor), PeerCapacity.REQUEST, true, REQUEST_TIMEOUT)
+            .thenAccept(
+                reports -> {
+                  if (reports.values().stream()
+                      .anyMatch(report -> report.spareCores() >= MIN_SPARE_CORES)) {
+                    transferLeadership(shard, successor.id());
+                  }
+                });
   }
 
   private void transferLeadership(ShardInfo shard, NodeId successor) {
@@ -105,8 +124,6 @@ final class LeaderRelocator {
         "Passing the leadership of shard {} to node {}, which loses less CPU time",
         shard.id(),
         successor);
-    losses.clear();
-    comparisons.clear();
     var _ =
         shardClient
             .transferLeadership(shard, successor)

@@ -80,8 +80,14 @@ final class SlowNodeScenarioTest {
     runSeconds(30);
     assertThat(scenario.getLeader()).isEqualTo(leader);
 
-    cpuLosses.put(followers.getLast(), 0.1);
+    usedCores.put(followers.getLast(), 3.5);
     runSeconds(10);
+    cpuLosses.put(followers.getLast(), 0.1);
+    runSeconds(20);
+    assertThat(scenario.getLeader()).isEqualTo(leader);
+
+    usedCores.put(followers.getLast(), 1.0);
+    runSeconds(20);
     assertThat(scenario.getLeader()).isEqualTo(followers.getLast());
     runSeconds(40);
 
