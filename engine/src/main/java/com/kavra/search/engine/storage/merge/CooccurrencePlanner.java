@@ -133,8 +133,11 @@ final class CooccurrencePlanner {
             available.heapBytes() - requiredCost.heapBytes()));
   }
 
-  /** Returns a task that adds indexes to the segment of {@code leaf}, if it is due and fits. */
-  CooccurrenceTask.@Nullable Plan findGrowth(OpenLeaf leaf) {
+  /**
+   * Returns a task that adds indexes to the segment of {@code leaf}, if it is due and fits {@code
+   * space}.
+   */
+  CooccurrenceTask.@Nullable Plan findGrowth(OpenLeaf leaf, FreeDisk space) {
     Segment segment = getSegment(leaf);
     CooccurrenceFormat format = findFormat(leaf.getCurrentCount());
     CooccurrenceFormat oldFormat = segment.getCooccurrences().findFormat();
@@ -150,10 +153,10 @@ final class CooccurrencePlanner {
     // The files also list the dead documents.
     int documentCount = segment.getDocumentCount();
     Cost full = estimateFullCost(segment, documentCount, format);
-    long targetBytes = computeTargetBytes(full.diskBytes(), disk.getMergeSpace());
+    long targetBytes = computeTargetBytes(full.diskBytes(), space);
     long retainedBytes = isConversion ? 0 : segment.getCooccurrenceBytes();
     long triedBytes = isConversion ? 0 : leaf.getTriedCooccurrenceBytes();
-    Cost available = budget.getAvailable(disk.getMergeSpace());
+    Cost available = budget.getAvailable(space);
     CooccurrenceAllowance allowance =
         createAllowance(
             format,

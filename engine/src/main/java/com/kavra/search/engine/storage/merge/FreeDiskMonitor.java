@@ -76,6 +76,11 @@ final class FreeDiskMonitor {
     return Math.max(getReclaimableBytes(), Math.max(periodMaxBytes, previousMaxBytes));
   }
 
+  /** Returns the {@link #getMergeSpace} that is expected once the replaced files are freed. */
+  FreeDisk getExpectedMergeSpace() {
+    return getMergeSpace().addBytes(getLastingBytes() - getReclaimableBytes());
+  }
+
   private long getReclaimableBytes() {
     return getFreeDisk().usableBytes()
         + context.memory().getMergeBudget().getUsedCooccurrenceBytes();

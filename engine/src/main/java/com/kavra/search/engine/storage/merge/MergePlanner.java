@@ -87,7 +87,7 @@ final class MergePlanner {
 
   /** Returns a merge that is due, with its cost reserved, or null. */
   @Nullable MergePlan reserveMerge(Workload workload) {
-    List<Candidate<OpenLeaf>> merge = findMerge(workload);
+    List<Candidate<OpenLeaf>> merge = findMerge(workload, disk.getMergeSpace());
     if (merge.isEmpty()) {
       return reserveReclaimingStep();
     }
@@ -142,15 +142,23 @@ final class MergePlanner {
   CooccurrenceTask.@Nullable Plan reserveCooccurrenceTask(Workload workload) {
     return findCooccurrenceRemoval(workload)
         .or(cooccurrences::findShrinking)
-        .or(() -> findCooccurrenceAddition(workload))
+        .or(() -> findCooccurrenceAddition(workload, disk.getMergeSpace()))
         .filter(
             plan -> budget.tryReserve(plan.cost(), /* isRewrite= */ false, disk.getMergeSpace()))
         .orElse(null);
   }
 
-  /** Returns whether a merge or a new co-occurrence file would be due under {@code workload}. */
-  boolean isMergeDue(Workload workload) {
-    return !findMerge(workload).isEmpty() || findCooccurrenceAddition(workload).isPresent();
+  /**
+   * Returns whether a merge or new co-occurrence files wait for the end of {@code workload}, or for
+   * the checkpoint that frees the inputs of an earlier merge.
+   */
+  boolean isTaskDeferred(Workload workload) {
+    FreeDisk space = disk.getMergeSpace();
+    FreeDisk expectedSpace =
+        cooccurrences.dependsOnFreeSpace() ? disk.getExpectedMergeSpace() : space;
+    return (workload != Workload.SERVING || !expectedSpace.equals(space))
+        && (!findMerge(Workload.SERVING, expectedSpace).isEmpty()
+            || findCooccurrenceAddition(Workload.SERVING, expectedSpace).isPresent());
   }
 
   /** Returns whether a merge may be waiting for disk space, which other work frees. */
@@ -173,9 +181,9 @@ final class MergePlanner {
         : null;
   }
 
-  private List<Candidate<OpenLeaf>> findMerge(Workload workload) {
+  private List<Candidate<OpenLeaf>> findMerge(Workload workload, FreeDisk space) {
     List<Candidate<OpenLeaf>> candidates = listCandidates();
-    Cost limit = budget.getAvailable(disk.getMergeSpace());
+    Cost limit = budget.getAvailable(space);
     boolean isDiskScarce =
         candidates.stream().mapToLong(candidate -> candidate.mergeCost().diskBytes()).sum()
             > limit.diskBytes();
@@ -248,19 +256,26 @@ final class MergePlanner {
   }
 
   /** Finds the largest segment that lacks co-occurrence indexes, and has room for more. */
-  private Optional<CooccurrenceTask.Plan> findCooccurrenceAddition(Workload workload) {
+  private Optional<CooccurrenceTask.Plan> findCooccurrenceAddition(
+      Workload workload, FreeDisk space) {
     if (workload != Workload.SERVING
         || !cooccurrences.dependsOnFreeSpace()
         || budget.getReclaimingBytes() > 0) {
       return Optional.empty();
     }
-    // A rewrite needs the space first, and would discard the files of its segment.
+    // A rewrite or a merge that waits for space needs it first, and would discard the files.
     List<Candidate<OpenLeaf>> candidates = listCandidates();
-    return findWaitingRewrite(candidates, workload).isPresent()
-        ? Optional.empty()
-        : candidates.stream()
-            .flatMap(candidate -> Stream.ofNullable(cooccurrences.findGrowth(candidate.segment())))
+    Optional<CooccurrenceTask.Plan> plan =
+        candidates.stream()
+            .flatMap(
+                candidate ->
+                    Stream.ofNullable(cooccurrences.findGrowth(candidate.segment(), space)))
             .findFirst();
+    return plan.filter(
+        growth ->
+            findWaitingRewrite(candidates, workload).isEmpty()
+                && findMerge(workload, disk.getExpectedMergeSpace()).stream()
+                    .noneMatch(input -> input.segment() == growth.input()));
   }
 
   /** Finds co-occurrence files in whose space alone dead documents can be removed. */

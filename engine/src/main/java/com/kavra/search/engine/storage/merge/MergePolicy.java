@@ -161,7 +161,8 @@ final class MergePolicy {
       case SERVING ->
           largest.isWasteful()
               || isOutgrown
-              || SearchCostModel.isMergeCostAmortized(merge)
+              || SearchCostModel.isMergeCostAmortized(
+                  merge, settings.maxDeadShare() / EngineSettings.DEFAULT_MAX_DEAD_SHARE)
               || (!largest.isClustered
                   && largest.currentCount >= settings.minClusteredDocumentCount());
     };

@@ -127,8 +127,7 @@ public final class MergeScheduler {
     while (mergeCount < MAX_MERGE_COUNT && tryStartMerge()) {
       mergeCount++;
     }
-    boolean isMergeDeferred =
-        workloadDetector.getWorkload() != Workload.SERVING && planner.isMergeDue(Workload.SERVING);
+    boolean isMergeDeferred = planner.isTaskDeferred(workloadDetector.getWorkload());
     pendingMergeCount = mergeCount + (isMergeDeferred ? 1 : 0);
   }
 
@@ -146,7 +145,10 @@ public final class MergeScheduler {
     account.close();
   }
 
-  /** Returns the merges that run, or that wait for the workload to change. Thread-safe. */
+  /**
+   * Returns the merges that run, or that wait for the workload to change or for a checkpoint.
+   * Thread-safe.
+   */
   public int getPendingMergeCount() {
     return pendingMergeCount;
   }

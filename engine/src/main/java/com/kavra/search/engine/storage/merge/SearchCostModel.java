@@ -28,8 +28,10 @@ final class SearchCostModel {
   /**
    * Returns whether {@code merge} would have saved its cost in as many searches as its first and
    * largest input has had.
+   *
+   * @param costScale differs between nodes, so that the copies of a shard merge at different times
    */
-  static <T> boolean isMergeCostAmortized(List<Candidate<T>> merge) {
+  static <T> boolean isMergeCostAmortized(List<Candidate<T>> merge, double costScale) {
     long largestCount = merge.getFirst().currentCount();
     long totalCount = merge.stream().mapToLong(Candidate::currentCount).sum();
     // Merging only the smaller inputs is cheaper, so what that would save does not count.
@@ -41,7 +43,7 @@ final class SearchCostModel {
         merge.stream().mapToLong(candidate -> candidate.mergeCost().diskBytes()).sum();
     return merge.size() > 1
         && savedNanos * (double) merge.getFirst().searchCount()
-            > MERGE_NANOS_PER_BYTE * (double) writtenBytes;
+            > costScale * MERGE_NANOS_PER_BYTE * (double) writtenBytes;
   }
 
   private static double estimateSearchNanos(long documentCount) {

@@ -33,6 +33,8 @@ public record EngineSettings(
     double maxDeadShare,
     int minClusteredDocumentCount,
     long maxDocumentMemoryBytes) {
+  public static final double DEFAULT_MAX_DEAD_SHARE = 0.3;
+
   private static final long MEBIBYTE = 1 << 20;
   private static final double MERGE_JITTER = 0.15;
 
@@ -62,7 +64,7 @@ public record EngineSettings(
         heapBytes / 3,
         512,
         16,
-        0.3,
+        DEFAULT_MAX_DEAD_SHARE,
         50_000,
         heapBytes / 2);
   }
