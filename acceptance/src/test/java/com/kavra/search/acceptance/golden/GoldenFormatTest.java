@@ -11,6 +11,7 @@ import com.kavra.search.model.codec.Codec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -158,10 +159,12 @@ final class GoldenFormatTest {
     RuntimeException lastFailure = null;
     for (int i = 0; i < CANDIDATE_COUNT; i++) {
       try {
-        encodings.add(
-            codec.encode(
-                codec.decode(
-                    codec.encode(generator.generateValue(TypeToken.of(format.valueType()), 0)))));
+        Object value = generator.generateValue(TypeToken.of(format.valueType()), 0);
+        byte[] bytes = codec.encode(codec.decode(codec.encode(value)));
+        // The order of a hash set with collisions, as in a cardinality, changes at each decoding.
+        if (Arrays.equals(bytes, codec.encode(codec.decode(bytes)))) {
+          encodings.add(bytes);
+        }
       } catch (RuntimeException e) {
         lastFailure = e;
       }

@@ -9,7 +9,6 @@ import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
@@ -40,7 +39,7 @@ public final class CountTable {
   }
 
   private CountTable(Map<String, FieldCounts> fields) {
-    this.fields = new LinkedHashMap<>(fields); // So that decoding and encoding keep the bytes.
+    this.fields = new HashMap<>(fields);
   }
 
   /** Returns the value of {@code key}. A fuzzy key can take a millisecond. */
@@ -109,7 +108,7 @@ public final class CountTable {
   }
 
   private static CountTable read(BinaryReader reader) {
-    Map<String, FieldCounts> fields = new LinkedHashMap<>();
+    Map<String, FieldCounts> fields = new HashMap<>();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       fields.put(
           reader.readString(),
