@@ -8,7 +8,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
   No test covers a recovery of the metadata group beside a search that skips its confirmation. A second crash inside `LogStore.open` may leave a disk unproven.
 - Other leads: A leader of 0.4.0 that takes over a move skips the check for late fields. `SourceRetention` polls with a message that reads the unapplied log.
   An aggregated `float` field that one index lacks counts as mixed, so a cursor with a float's exact digits is not rounded.
-  The look-ahead for fractions misses one in a string. A composite key with the format `yyyyMMdd` loses the sign of a year of -283 million. [Pipelined bulks](bug-flink-resend-overtaken-by-cut-off-coordinator.md) of a closed connection still apply late.
+  A composite key with the format `yyyyMMdd` loses the sign of a year of -283 million. [Pipelined bulks](bug-flink-resend-overtaken-by-cut-off-coordinator.md) of a closed connection still apply late.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
 
 ## Crashes, stalls and health

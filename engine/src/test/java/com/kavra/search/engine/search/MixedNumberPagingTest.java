@@ -30,7 +30,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages of hits and buckets over indices in which a field has different numeric types. */
 final class MixedNumberPagingTest {
@@ -146,9 +145,6 @@ final class MixedNumberPagingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an unmapped long does not make a float field mixed",
-      withExceptions = AssertionError.class)
   void floatOfTheHighestLongIsPagedBesideAnUnmappedLong() throws IOException {
     createIndicesWithUnmappedCode("float", Long.toString(Long.MAX_VALUE));
 

@@ -1,8 +1,10 @@
 package com.kavra.search.model.document;
 
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Doubles;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
@@ -25,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.NumberInput;
 
 /** Decides what becomes of the members of one document that the mapping lacks. Not thread-safe. */
 final class DynamicUpdateBuilder implements UnmappedMemberHandler {
@@ -108,10 +111,20 @@ final class DynamicUpdateBuilder implements UnmappedMemberHandler {
         return;
       }
     }
-    addedPaths.merge(
-        path,
-        DynamicMapper.detectToken(options, token, text) == JsonToken.VALUE_NUMBER_FLOAT,
-        Boolean::logicalOr);
+    addedPaths.merge(path, isFraction(token, text), Boolean::logicalOr);
+  }
+
+  /**
+   * From version 6 on, a string counts without {@code numeric_detection}, since a number field
+   * coerces it.
+   */
+  private boolean isFraction(JsonToken token, String text) {
+    return DynamicMapper.detectToken(mapping.getOptions(), token, text)
+            == JsonToken.VALUE_NUMBER_FLOAT
+        || (token == JsonToken.VALUE_STRING
+            && version.isAtLeast(FeatureVersion.V6)
+            && NumberInput.looksLikeValidNumber(text)
+            && Math.abs(requireNonNullElse(Doubles.tryParse(text), 0.0) % 1) > 0);
   }
 
   /** As in OpenSearch, a template for objects also maps a point that is an array. */

@@ -214,6 +214,26 @@ final class InferenceContextTest {
     assertThat(extended.findField("all").type()).isEqualTo(expectedType);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "V5, 5.5, INTEGER",
+    "V6, 5.5, DOUBLE",
+    "V6, -55e-1, DOUBLE",
+    "V6, 5.0, INTEGER",
+    "V6, 1e999, INTEGER",
+    "V6, lamp, INTEGER"
+  })
+  void fractionInAStringKeepsAFieldFromTheTemplateForIntegers(
+      FeatureVersion version, String text, FieldType expectedType) {
+    Mapping mapping = parseTemplate("'match_mapping_type':'long','mapping':{'type':'integer'}");
+    InferenceContext inference = new InferenceContext(100, version);
+
+    inference.scanDocument(mapping, "{\"price\": \"%s\"}".formatted(text).getBytes(UTF_8));
+    Mapping extended = inference.extendMapping(mapping, "{\"price\": 5}".getBytes(UTF_8));
+
+    assertThat(extended.findField("price").type()).isEqualTo(expectedType);
+  }
+
   private static Mapping parseTemplate(String members) {
     return MappingParser.parse(
         Json.MAPPER.readTree(

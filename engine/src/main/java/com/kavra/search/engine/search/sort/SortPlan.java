@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldOptions;
 import com.kavra.search.model.mapping.FieldType;
@@ -61,6 +62,10 @@ public record SortPlan(
           SortValue value =
               SearchAfterValues.parseValue(
                   column, request.searchAfter().get(columns.size()), compiler.getFeatureVersion());
+          if (isMissingUnmappedLong(
+              value, request.searchAfter().get(columns.size()), key, compiler)) {
+            value = new SortValue.OfDouble(value.toDouble());
+          }
           searchAfter.add(widenMissingValue(value, key, compiler.getMapping(), hasMixedTypes));
         }
         if (column instanceof ScriptSortColumn scripted) {
@@ -116,6 +121,21 @@ public record SortPlan(
   /** Returns whether the highest score is reported, and need not be that of the first hit. */
   public boolean needsAllScores() {
     return tracksScores && !isLedByRelevance();
+  }
+
+  /**
+   * Returns whether a float column has rounded {@code cursor} to its own {@code value}, although it
+   * is the missing value of an index that lacks the field. A float shows 2^63 with fewer digits.
+   */
+  private static boolean isMissingUnmappedLong(
+      SortValue value, @Nullable Scalar cursor, SortKey key, QueryCompiler compiler) {
+    return value instanceof SortValue.OfFloat
+        && cursor != null
+        && key instanceof SortKey.Field field
+        && field.unmappedType() != null
+        && !field.unmappedType().equals(FieldType.FLOAT.toString())
+        && Math.abs(Double.parseDouble(cursor.asText())) == 0x1p63
+        && compiler.getFeatureVersion().isAtLeast(FeatureVersion.V6);
   }
 
   /**
