@@ -23,7 +23,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Tells a voter that cannot prove its disk current where the logs of its peers end (I11). A log
  * that is lost for good counts as empty and unproven, because waiting for it would save no entry.
- * Confined to the control executor.
+ * It does not count if this disk is known to be rolled back: the two may have been a majority, or
+ * have left the group, so only a recovery may continue without their entries. Confined to the
+ * control executor.
  */
 final class LogPositionExchange {
   /** Fails with a 503 if the receiver's log has yet to open. */
@@ -40,6 +42,7 @@ final class LogPositionExchange {
   private final LocalClusterMap localMap;
   private final ReplicaHost host;
   private final ReplicaReconciler reconciler;
+  private final EpochRecord epochRecord;
   private final Set<NodeId> recentlyCheckedNodes = new HashSet<>();
 
   /** The nodes whose address has answered with another id. */
@@ -49,7 +52,9 @@ final class LogPositionExchange {
       NodeEnvironment environment,
       LocalClusterMap localMap,
       ReplicaHost host,
-      ReplicaReconciler reconciler) {
+      ReplicaReconciler reconciler,
+      EpochRecord epochRecord) {
+    this.epochRecord = epochRecord;
     this.environment = environment;
     this.localMap = localMap;
     this.host = host;
@@ -73,7 +78,16 @@ final class LogPositionExchange {
             environment
                 .transport()
                 .send(voter, GET_LAST_POSITION, groupId, REQUEST_TIMEOUT)
-                .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor));
+                .exceptionallyComposeAsync(failure -> handleFailure(voter, failure), executor)
+                .thenApply(end -> checkAnswer(groupId, end)));
+  }
+
+  private LogEnd checkAnswer(GroupId groupId, LogEnd end) {
+    if (end.equals(LogEnd.LOST) && epochRecord.showsRollback()) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "a log of %s is lost, and the disk of this node was rolled back", groupId);
+    }
+    return end;
   }
 
   private LogEnd getLastPosition(GroupId groupId) {

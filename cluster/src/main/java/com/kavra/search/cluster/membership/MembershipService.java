@@ -115,7 +115,8 @@ public final class MembershipService {
         .transport()
         .register(MembershipMessages.STORE_MAP, (sender, _) -> storeMapOfPeer(sender));
     UpgradeMessages.registerStoreHandler(environment.transport(), localMap, this);
-    new LogPositionExchange(environment, localMap, host, reconciler).start();
+    new LogPositionExchange(environment, localMap, host, reconciler, directory.getEpochRecord())
+        .start();
     directory.getDeletionReserve().registerHandler(environment);
     epochMonitor.start();
     reconciler.start();

@@ -64,10 +64,53 @@ final class DiskMinorityScenarioTest {
   }
 
   @Test
+  void diskFromBeforeAChangeOfVotersDoesNotLeadTheFormerVoters() throws IOException {
+    ShopFixture shop = assertFormerVotersDoNotServe(/* isRebooted= */ false);
+
+    shop.cluster.getNodes().forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(30));
+    shop.client = new NodeClient(shop.cluster, shop.cluster.getNodes().getLast());
+    assertThat(shop.readValues(ALIAS).values())
+        .hasSize(ShopFixture.DOCUMENT_COUNT)
+        .containsOnly(2L);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "no running node knows that the emptied voter had left the group",
       withExceptions = AssertionError.class)
-  void diskFromBeforeAChangeOfVotersDoesNotLeadTheFormerVoters() throws IOException {
+  void rebootedDiskFromBeforeAChangeOfVotersDoesNotLeadTheFormerVoters() throws IOException {
+    assertFormerVotersDoNotServe(/* isRebooted= */ true);
+  }
+
+  /** The intact voter was down before the copy, so only shared memory shows the rollback. */
+  @Test
+  void recoveryEndsTheWaitOfARolledBackVoterBesideAnEmptiedOne() throws IOException {
+    ShopFixture shop = startCluster(/* voterCount= */ 3);
+    List<SimulatedNode> nodes = shop.cluster.getNodes();
+    shop.client = new NodeClient(shop.cluster, nodes.getFirst());
+    nodes.getLast().crash();
+    shop.simulator.runFor(Duration.ofSeconds(5));
+    DiskImage backup = DiskImage.capture(nodes.getFirst().getDataDirectory());
+    ShopFixture.writeAll(shop.client, ALIAS, 2);
+    // The recorded epoch advances once a second.
+    shop.simulator.runFor(Duration.ofSeconds(2));
+    nodes.forEach(SimulatedNode::crash);
+    backup.restore();
+    DurableFiles.deleteRecursively(nodes.get(1).getDataDirectory().resolve("member"));
+    nodes.forEach(SimulatedNode::ensureRunning);
+    shop.simulator.runFor(Duration.ofSeconds(15));
+    assertThat(nodes.getLast().getReplicas())
+        .isNotEmpty()
+        .noneMatch(replica -> replica.getGroup().getStatus().isRecovered());
+
+    shop.client = new NodeClient(shop.cluster, nodes.getLast());
+    shop.client.runRecovery();
+
+    ShopFixture.writeAll(shop.client, ALIAS, 3);
+  }
+
+  private static ShopFixture assertFormerVotersDoNotServe(boolean isRebooted) throws IOException {
     ShopFixture shop = startCluster(/* voterCount= */ 3);
     List<SimulatedNode> formerVoters = List.copyOf(shop.cluster.getNodes());
     SimulatedNode restored = formerVoters.get(0);
@@ -88,6 +131,9 @@ final class DiskMinorityScenarioTest {
     shop.cluster.getNodes().forEach(SimulatedNode::crash);
     backup.restore();
     DurableFiles.deleteRecursively(emptied.getDataDirectory().resolve("member"));
+    if (isRebooted) {
+      restored.getMachine().clearSharedMemory();
+    }
 
     formerVoters.forEach(SimulatedNode::ensureRunning);
     shop.simulator.runFor(Duration.ofSeconds(15));
@@ -95,6 +141,7 @@ final class DiskMinorityScenarioTest {
     assertThat(outdated.getReplicas())
         .as("replicas that serve without the writes")
         .noneMatch(replica -> replica.getGroup().getStatus().isRecovered());
+    return shop;
   }
 
   @Test
