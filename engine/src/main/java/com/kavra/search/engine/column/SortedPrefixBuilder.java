@@ -7,7 +7,6 @@ import com.kavra.search.engine.postings.set.DocumentSetReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.apache.lucene.util.IntroSelector;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link SortedPrefix} from the latest values of a set's members. */
@@ -67,37 +66,15 @@ public final class SortedPrefixBuilder implements StepwiseBuilder<SortedPrefix> 
 
   /** Lowers {@link #endKey} until at most {@link #maxSize} members remain. */
   private void removeExcess() {
-    endKey = selectKey(Arrays.copyOf(keys, size), maxSize);
-    int previousSize = size;
+    long[] sortedKeys = Arrays.copyOf(keys, size);
+    Arrays.sort(sortedKeys);
+    endKey = sortedKeys[maxSize];
     size = 0;
-    for (int i = 0; i < previousSize; i++) {
+    for (int i = 0; i < sortedKeys.length; i++) {
       documents[size] = documents[i];
       keys[size] = keys[i];
       size += keys[i] < endKey ? 1 : 0;
     }
-  }
-
-  /** Returns the key with {@code rank} in ascending order, and permutes {@code values}. */
-  private static long selectKey(long[] values, int rank) {
-    new IntroSelector() {
-      private long pivot;
-
-      @Override
-      protected void setPivot(int index) {
-        pivot = values[index];
-      }
-
-      @Override
-      protected int comparePivot(int index) {
-        return Long.compare(pivot, values[index]);
-      }
-
-      @Override
-      protected void swap(int first, int second) {
-        LongArrays.swap(values, first, second);
-      }
-    }.select(0, values.length, rank);
-    return values[rank];
   }
 
   private SortedPrefix createPrefix() {

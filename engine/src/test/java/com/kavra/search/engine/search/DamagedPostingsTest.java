@@ -77,6 +77,41 @@ class DamagedPostingsTest {
     }
   }
 
+  /** The flat executor reads the postings while it builds its forward index. */
+  @ParameterizedTest
+  @EnumSource(
+      value = Damage.class,
+      names = {"FLIPPED_BITS", "MISDIRECTED_SECTOR"})
+  void flatSearchFailsOrIsRight(Damage damage) throws IOException {
+    SplittableRandom random = new SplittableRandom(damage.name().hashCode());
+    for (String extension : List.of(SegmentPostings.EXTENSIONS.getLast(), COOCCURRENCE_EXTENSION)) {
+      Path engineDirectory = directory.resolve(extension);
+      try (SearchFixture fixture =
+          SearchFixture.createWithCooccurrences(engineDirectory, PROPERTIES)) {
+        RandomDocuments values = new RandomDocuments(random);
+        fixture.addDocuments(
+            Stream.generate(() -> generateSource(values, random))
+                .limit(17_000)
+                .toArray(String[]::new));
+        fixture.finishLoad();
+        Map<String, List<?>> expectedAnswers = new HashMap<>();
+        for (int i = 0; i < 400; i++) {
+          String request =
+              "{\"size\": 200, \"query\": {\"match\": {\"title\": \"%s\"}}}"
+                  .formatted(values.generateText(3));
+          expectedAnswers.put(
+              request, List.of(fixture.searchWithoutCache(request).listIds(), List.of()));
+        }
+        damageFile(findFile(engineDirectory, extension), damage, random);
+        long failureCount =
+            expectedAnswers.entrySet().stream()
+                .filter(entry -> checkAnswerOrFailure(fixture, entry.getKey(), entry.getValue()))
+                .count();
+        assertThat(failureCount).as("searches that read the %s file", extension).isPositive();
+      }
+    }
+  }
+
   /** Returns whether the search has failed. Otherwise its answer must be {@code expected}. */
   private static boolean checkAnswerOrFailure(
       SearchFixture fixture, String request, List<?> expected) {

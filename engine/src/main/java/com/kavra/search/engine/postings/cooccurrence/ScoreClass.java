@@ -57,6 +57,11 @@ public final class ScoreClass {
     return scoreClass & MAX_NORM;
   }
 
+  /** Returns whether the bounds of the length code and of the lead's frequency are their values. */
+  public static boolean isExact(int scoreClass) {
+    return getMinNorm(scoreClass) < MAX_NORM && getMaxLeadFrequency(scoreClass) < MAX_FREQUENCY;
+  }
+
   /** Returns an upper bound of the frequency of the lead. */
   public static float getMaxLeadFrequency(int scoreClass) {
     return decodeFrequency(scoreClass >>> (NORM_BITS + FREQUENCY_BITS));

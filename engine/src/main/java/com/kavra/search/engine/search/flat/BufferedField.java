@@ -57,7 +57,7 @@ record BufferedField(BufferField field, TokenRows rows, int documentCount) imple
 
   @Override
   public SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, ColumnOrder order, int listCount, LeafContext context) {
+      int termId, ColumnOrder order, int spentCount, LeafContext context) {
     return null;
   }
 }

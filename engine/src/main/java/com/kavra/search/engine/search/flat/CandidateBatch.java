@@ -38,7 +38,7 @@ abstract sealed class CandidateBatch permits HitBatch, CountBatch {
     this.remainingCount = maxCandidateCount;
   }
 
-  final void releaseArrays() {
+  void releaseArrays() {
     scratch.release(documents);
   }
 

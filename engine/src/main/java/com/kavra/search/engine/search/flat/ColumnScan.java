@@ -3,16 +3,18 @@ package com.kavra.search.engine.search.flat;
 import com.kavra.search.engine.column.SortedPrefix;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.rank.ColumnOrder;
+import com.kavra.search.engine.search.sort.HitCollector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes the documents of one term for an order that a column leads. It walks the term's {@link
- * SortedPrefix} if that probably ends soon, and otherwise lists all matches.
+ * Proposes the documents of one clause for an order that a column leads. For each lead it takes the
+ * cheapest of: the {@link SortedPrefix} of the lead, that of the whole leaf, and a list of all
+ * matches. Costs are in candidates. Not thread-safe.
  */
 final class ColumnScan {
-  /** A term with fewer documents is listed in about the time that a prefix takes to open. */
-  private static final int MIN_PREFIXED_SIZE = 96;
+  /** Fewer candidates are listed in about the time that a prefix takes to open. */
+  private static final int MIN_PREFIXED_COUNT = 96;
 
   /** A walk of this many documents costs less than opening the sets of a lead. */
   private static final int SHORT_WALK_SIZE = 48;
@@ -20,112 +22,168 @@ final class ColumnScan {
   /** A walk evaluates about this many documents for each hit, since filters reject some. */
   private static final int CANDIDATES_PER_HIT = 2;
 
-  /** The general executor soon finds denser matches in the column's value index. */
-  private static final float MAX_LISTED_DENSITY = 0.002f;
+  /** The cost of a document of the leaf's prefix, whose row must be read. */
+  private static final int LEAF_WALK_COST = 4;
 
-  /** So many candidates cost as much as the general executor's planning and a few buckets. */
-  private static final int MAX_DENSE_COUNT = 3000;
+  // The general executor walks the column's value index, and probes the terms.
+  private static final int GENERAL_FIXED_COST = 3000;
+  private static final float GENERAL_PROBE_COST = 0.3f;
 
   private static final int FIRST_LIST_SIZE = 64;
 
-  private ColumnScan() {}
+  private final LeafClause clause;
+  private final HitBatch batch;
+  private final HitCollector collector;
+  private final LeafContext context;
 
-  /**
-   * Ranks the matches of {@code clause} that have the term of {@code leadRank} and no rarer one,
-   * and maybe others. Returns false if the general executor must rank the leaf.
-   *
-   * @param order null if no document of the leaf has a value
-   */
-  static boolean tryRankLead(
-      LeafClause clause, int leadRank, @Nullable ColumnOrder order, HitBatch batch) {
-    LeafContext context = batch.leaf.context;
-    int size = clause.estimateDocumentCount(leadRank);
-    Lead lead = null;
-    PositionScan scan = null;
-    if (clause.clause.minimumCount() > 1 || !batch.leaf.query.keywords.isEmpty()) {
-      lead = clause.findLead(leadRank, /* minScore= */ 0, context);
-      scan = lead == null ? null : PositionScan.open(clause, leadRank, lead, batch);
-      if (scan != null && scan.isEmpty()) {
-        return true;
-      }
-    }
-    float matchCount = scan == null ? (float) size : Math.max(1, scan.estimateCount());
-    float listCount =
-        scan == null ? (float) size : scan.estimateNanos() / PositionScan.CANDIDATE_NANOS;
-    if (order != null && listCount >= MIN_PREFIXED_SIZE) {
-      float expectedCount =
-          (float) (CANDIDATES_PER_HIT * batch.collector.getLimit()) * (float) size / matchCount;
-      if (tryWalkPrefix(clause, leadRank, order, expectedCount, listCount, batch)) {
-        return true;
-      }
-    }
-    boolean isDense = matchCount > MAX_LISTED_DENSITY * (float) context.getLeaf().getMaxDocument();
-    if (listCount > (float) batch.getRemainingCount() || (isDense && listCount > MAX_DENSE_COUNT)) {
-      return false;
-    }
-    if (scan == null) {
-      lead = clause.findLead(leadRank, /* minScore= */ 0, context);
-      if (lead == null) {
+  /** Null if no document of the leaf has a value. */
+  private final @Nullable ColumnOrder order;
+
+  /** Whether a walk of the leaf's prefix has found the hits of every lead. */
+  private boolean isComplete;
+
+  ColumnScan(LeafClause clause, @Nullable ColumnOrder order, HitBatch batch) {
+    this.clause = clause;
+    this.order = order;
+    this.batch = batch;
+    collector = batch.collector;
+    context = batch.leaf.context;
+  }
+
+  /** Ranks the matches of the clause. Returns false if the general executor must rank them. */
+  boolean tryRankClause() {
+    // The most frequent term comes first, since it gives the tightest threshold.
+    for (int rank = clause.getLeadCount() - 1; rank >= 0 && !isComplete; rank--) {
+      if (!tryRankLead(rank)) {
         return false;
       }
-      scan = PositionScan.open(clause, leadRank, lead, batch);
     }
+    return true;
+  }
+
+  private boolean tryRankLead(int rank) {
+    int size = clause.estimateDocumentCount(rank);
+    if (size >= MIN_PREFIXED_COUNT && tryWalkLeafPrefix(SHORT_WALK_SIZE) >= 0) {
+      return true;
+    }
+    boolean hasSets = clause.clause.minimumCount() > 1 || !batch.leaf.query.keywords.isEmpty();
+    PositionScan scan = hasSets ? openScan(rank) : null;
+    if (scan != null && scan.isEmpty()) {
+      return true;
+    }
+    float matchCount = scan == null ? (float) size : Math.max(1, scan.estimateCount());
+    float listCost =
+        scan == null ? (float) size : scan.estimateNanos() / PositionScan.CANDIDATE_NANOS;
+    float hitCandidateCount = (float) (CANDIDATES_PER_HIT * collector.getLimit());
+    if (listCost >= MIN_PREFIXED_COUNT
+        && tryWalkPrefixes(rank, hitCandidateCount * (float) size / matchCount, listCost)) {
+      return true;
+    }
+    // The leads that follow would probably have to be listed too.
+    float scale = (float) clause.countDocumentsUpTo(rank) / (float) size;
+    float probeCount =
+        hitCandidateCount * (float) context.getLeaf().getMaxDocument() / (scale * matchCount);
+    if (listCost > (float) batch.getRemainingCount()
+        || (!context.getLeaf().isGrowing()
+            && scale * listCost > GENERAL_FIXED_COST + GENERAL_PROBE_COST * probeCount)) {
+      return false;
+    }
+    scan = scan != null ? scan : openScan(rank);
     batch.startLead(clause, FIRST_LIST_SIZE);
-    return scan.listPositions(batch);
+    return scan != null && scan.listPositions(batch);
+  }
+
+  private @Nullable PositionScan openScan(int rank) {
+    Lead lead = clause.findLead(rank, /* minScore= */ 0, context);
+    return lead == null ? null : PositionScan.open(clause, rank, lead, batch);
   }
 
   /**
-   * Returns whether the prefix had all competitive documents of the term.
+   * Returns whether a prefix had all competitive documents of a lead.
    *
-   * @param expectedCount the documents to walk until the page is full
-   * @param listCount the cost of listing all matches, in documents
+   * @param expectedCount the documents of the lead to walk until the page is full
    */
-  private static boolean tryWalkPrefix(
-      LeafClause clause,
-      int leadRank,
-      ColumnOrder order,
-      float expectedCount,
-      float listCount,
-      HitBatch batch) {
-    DistinctCollector collector = batch.collector;
-    boolean hasThreshold = collector.getThreshold() != Long.MAX_VALUE;
-    SortedPrefix.Cursor cursor =
-        expectedCount > listCount && !hasThreshold
-            ? null
-            : clause.findPrefix(leadRank, order, (int) listCount, batch.leaf.context);
-    if (cursor == null) {
+  private boolean tryWalkPrefixes(int rank, float expectedCount, float listCost) {
+    if (order == null || (expectedCount > listCost && !hasThreshold())) {
       return false;
+    }
+    SortedPrefix.Cursor cursor = clause.findPrefix(rank, order, /* spentCount= */ 0, context);
+    if (cursor == null) {
+      int walkedCount = tryWalkLeafPrefix((int) listCost / LEAF_WALK_COST);
+      int spentCount = walkedCount >= 0 ? walkedCount * LEAF_WALK_COST : (int) listCost;
+      // A prefix seldom helps a search that starts in the middle of the order.
+      cursor =
+          order.startsAtExtreme(collector)
+              ? clause.findPrefix(rank, order, spentCount, context)
+              : null;
+      if (isComplete || cursor == null) {
+        return isComplete;
+      }
     }
     cursor.skipBelow(order.getFirstKey(collector));
     float walkCount =
         Math.min(expectedCount, (float) cursor.countMembersUpTo(order.getLastKey(collector)));
-    if (walkCount
-        > Math.min(listCount, (float) (cursor.countRemainingMembers() + SHORT_WALK_SIZE))) {
-      return false;
+    int maxCount = Math.min((int) listCost, cursor.countRemainingMembers() + SHORT_WALK_SIZE);
+    int conditions = clause.clause.minimumCount() == 1 ? CandidateBatch.CLAUSE_CONDITION : 0;
+    return walkCount <= (float) maxCount
+        && tryWalk(cursor, order, (int) walkCount, (int) listCost, conditions);
+  }
+
+  /**
+   * Evaluates all documents of the leaf up to the threshold, and returns about their number.
+   * Returns -1 if they are more than {@code maxCount}, or not indexed.
+   */
+  private int tryWalkLeafPrefix(int maxCount) {
+    SortedPrefix.Cursor cursor =
+        order == null || !hasThreshold() ? null : clause.findLeafPrefix(order, context);
+    if (order == null || cursor == null) {
+      return -1;
     }
-    batch.startLead(clause, (int) Math.max(1, walkCount));
+    cursor.skipBelow(order.getFirstKey(collector));
+    int count = cursor.countMembersUpTo(order.getLastKey(collector));
+    isComplete =
+        count <= maxCount && tryWalk(cursor, order, count, Integer.MAX_VALUE, /* conditions= */ 0);
+    return isComplete ? count : -1;
+  }
+
+  /**
+   * Evaluates about {@code maxCount} documents of a prefix at most, and returns whether no other
+   * member can compete.
+   *
+   * @param conditions those that its members satisfy
+   */
+  private boolean tryWalk(
+      SortedPrefix.Cursor cursor,
+      ColumnOrder walkOrder,
+      int firstSize,
+      int maxCount,
+      int conditions) {
+    batch.startLead(clause, Math.max(1, firstSize));
+    // The keys of a short walk are read first, since most of its one bucket is past the threshold.
+    boolean isShort = firstSize <= SHORT_WALK_SIZE && hasThreshold();
+    int provenConditions = conditions | (isShort ? 0 : HitBatch.KEY_CONDITION);
     IntArrayList bucket = new IntArrayList(/* capacity= */ 32);
-    int conditions =
-        HitBatch.KEY_CONDITION
-            | (clause.clause.minimumCount() == 1 ? CandidateBatch.CLAUSE_CONDITION : 0);
     int walkedCount = 0;
-    while (cursor.hasMore() && cursor.getNextKey() <= order.getLastKey(collector)) {
+    while (cursor.hasMore() && cursor.getNextKey() <= walkOrder.getLastKey(collector)) {
       bucket.clear();
       cursor.readBucket(bucket);
       walkedCount += bucket.size();
       for (int i = 0; i < bucket.size(); i++) {
         batch.addPosition(bucket.getInt(i));
-        if (batch.count == CandidateBatch.MAX_SIZE && !batch.flushDocuments(conditions)) {
+        if (batch.count == CandidateBatch.MAX_SIZE && !batch.flushDocuments(provenConditions)) {
           return false;
         }
       }
-      if (batch.isFull()
-          && (!batch.flushDocuments(conditions) || (float) walkedCount > listCount)) {
+      if (batch.isFull() && (!batch.flushDocuments(provenConditions) || walkedCount > maxCount)) {
         return false;
       }
     }
-    return batch.flushDocuments(conditions)
-        && cursor.getNextKey() > order.getLastKey(collector)
-        && !order.canMissingValueCompete(collector);
+    return batch.flushDocuments(provenConditions)
+        && cursor.getNextKey() > walkOrder.getLastKey(collector)
+        && !walkOrder.canMissingValueCompete(collector);
+  }
+
+  private boolean hasThreshold() {
+    return collector.getThreshold() != Long.MAX_VALUE;
   }
 }

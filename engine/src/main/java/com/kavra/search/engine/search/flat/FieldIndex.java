@@ -33,8 +33,8 @@ sealed interface FieldIndex permits SegmentField, BufferedField {
   /**
    * Returns a term's first documents in {@code order}, if they are indexed for the snapshot.
    *
-   * @param listCount the documents that the search must evaluate without them
+   * @param spentCount the candidates that the search evaluates for lack of them
    */
   SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, ColumnOrder order, int listCount, LeafContext context);
+      int termId, ColumnOrder order, int spentCount, LeafContext context);
 }

@@ -255,7 +255,6 @@ public final class FlatLeaf {
     return !isUnindexed(clauseIndex);
   }
 
-  /** The most frequent term comes first, since it gives the tightest threshold. */
   private boolean tryRankByColumn(int clauseIndex, NumericSortColumn sort, HitBatch batch) {
     LeafClause clause = findClause(clauseIndex);
     if (clause == null || clause.getLeadCount() == 0) {
@@ -263,12 +262,7 @@ public final class FlatLeaf {
     }
     NumericColumn column = context.getLeaf().getColumn(sort.getFieldName());
     ColumnOrder order = column == null ? null : new ColumnOrder(column, sort, query.sortedRange);
-    for (int rank = clause.getLeadCount() - 1; rank >= 0; rank--) {
-      if (!ColumnScan.tryRankLead(clause, rank, order, batch)) {
-        return false;
-      }
-    }
-    return true;
+    return new ColumnScan(clause, order, batch).tryRankClause();
   }
 
   /** Returns whether {@code batch} has had every match of a clause. */

@@ -141,7 +141,9 @@ final class HeapLeadBuilder {
       }
       int classKey = (int) (sortKeys[position] >>> Integer.SIZE);
       if (position + 1 == size || sortKeys[position + 1] >>> Integer.SIZE != classKey) {
-        runs.add(classKey ^ FREQUENCY_MASK);
+        int scoreClass = classKey ^ FREQUENCY_MASK;
+        boolean isExact = Lead.getLeadFrequency(scoreClass) != Lead.UNBOUNDED_FREQUENCY;
+        runs.add(scoreClass | (isExact ? Lead.EXACT_FLAG : 0));
         runs.add(position + 1);
       }
     }

@@ -10,11 +10,16 @@ final class HitBatch extends CandidateBatch {
   /** The condition that a document's key is competitive, unless an update has changed it. */
   static final int KEY_CONDITION = CLAUSE_CONDITION >>> 1;
 
+  static final float UNKNOWN_SCORE = -1;
+
   private static final int MAX_TARGET_SIZE = 256;
 
   final DistinctCollector collector;
 
   private final @Nullable BoundedFunctions functions;
+
+  /** Parallel to {@link #documents}, in an order by score. */
+  private final float[] scores;
 
   /** Bounds the score of the candidates in their clause. */
   private float maxTextScore;
@@ -32,6 +37,21 @@ final class HitBatch extends CandidateBatch {
     super(leaf, maxCandidateCount, scratch);
     this.collector = collector;
     this.functions = functions;
+    scores = scratch.borrowFloats();
+  }
+
+  @Override
+  void releaseArrays() {
+    scratch.release(scores);
+    super.releaseArrays();
+  }
+
+  /**
+   * Adds a position of an order by score, with its score in the clause or {@link #UNKNOWN_SCORE}.
+   */
+  void addCandidate(int position, float score) {
+    scores[count] = score;
+    addPosition(position);
   }
 
   /** Returns the lowest score in a clause with which a document can compete. */
@@ -60,10 +80,9 @@ final class HitBatch extends CandidateBatch {
   @Override
   boolean evaluateDocuments(LeafClause source, int provenConditions) {
     targetSize = Math.min(targetSize + targetSize / 2 + 1, MAX_TARGET_SIZE);
-    float[] scores = scratch.borrowFloats();
     long[] keys = scratch.borrowLongs();
     if (leaf.query.sortColumn == null) {
-      retainScoredHits(source, provenConditions, scores);
+      retainScoredHits(source, provenConditions);
       if (leaf.query.clauses.size() > 1) {
         leaf.raiseScores(source, documents, count, scores, scratch);
       }
@@ -72,7 +91,7 @@ final class HitBatch extends CandidateBatch {
       }
     } else {
       if ((provenConditions & KEY_CONDITION) == 0) {
-        retainCompetitiveKeys(scores, keys);
+        retainCompetitiveKeys(keys);
       }
       retainHits(source, provenConditions);
     }
@@ -81,12 +100,15 @@ final class HitBatch extends CandidateBatch {
       collector.collectHits(documents, keys, scores, count);
     }
     scratch.release(keys);
-    scratch.release(scores);
     return true;
   }
 
-  /** Keeps the hits whose score in {@code source} is competitive, and sets their {@code scores}. */
-  private void retainScoredHits(LeafClause source, int provenConditions, float[] scores) {
+  /**
+   * Keeps the hits whose score in {@code source} is competitive, and sets their {@link #scores}.
+   */
+  private void retainScoredHits(LeafClause source, int provenConditions) {
+    int[] candidates = scratch.borrowInts();
+    System.arraycopy(documents, 0, candidates, 0, count);
     if (functions != null && getMinTextScore() > 0) {
       count =
           functions
@@ -96,19 +118,45 @@ final class HitBatch extends CandidateBatch {
     }
     maxTextScore = 0;
     count = leaf.retainByKeywords(documents, count, provenConditions, scratch);
-    source.scoreDocuments(documents, count, scores, scratch);
+    alignScores(candidates);
+    computeUnknownScores(source);
     retainScores(scores, getMinTextScore());
-    int[] candidates = scratch.borrowInts();
     System.arraycopy(documents, 0, candidates, 0, count);
     count = leaf.retainByOtherFilters(documents, count, scratch);
+    alignScores(candidates);
+    scratch.release(candidates);
+  }
+
+  /** Moves the scores of {@code candidates} to those of them that remain in {@link #documents}. */
+  private void alignScores(int[] candidates) {
     for (int i = 0, keptIndex = 0; keptIndex < count; i++) {
       scores[keptIndex] = scores[i];
       keptIndex += candidates[i] == documents[keptIndex] ? 1 : 0;
     }
-    scratch.release(candidates);
   }
 
-  private void retainCompetitiveKeys(float[] scores, long[] keys) {
+  private void computeUnknownScores(LeafClause source) {
+    int[] indexes = scratch.borrowInts();
+    int[] selected = scratch.borrowInts();
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[selectedCount] = i;
+      selected[selectedCount] = documents[i];
+      selectedCount += scores[i] == UNKNOWN_SCORE ? 1 : 0;
+    }
+    if (selectedCount > 0) {
+      float[] selectedScores = scratch.borrowFloats();
+      source.scoreDocuments(selected, selectedCount, selectedScores, scratch);
+      for (int i = 0; i < selectedCount; i++) {
+        scores[indexes[i]] = selectedScores[i];
+      }
+      scratch.release(selectedScores);
+    }
+    scratch.release(selected);
+    scratch.release(indexes);
+  }
+
+  private void retainCompetitiveKeys(long[] keys) {
     collector.computeKeys(documents, count, scores, keys);
     long firstKey = collector.getLowestKey();
     long threshold = collector.getThreshold();

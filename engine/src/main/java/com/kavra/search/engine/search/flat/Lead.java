@@ -13,6 +13,9 @@ abstract sealed class Lead permits StoredLead, HeapLead {
   /** The frequency of a class whose documents may have any. */
   static final int UNBOUNDED_FREQUENCY = 0xFF;
 
+  /** Marks a class whose length code and frequency of the lead are those of each document. */
+  static final int EXACT_FLAG = 1 << 24;
+
   final int size;
 
   /** For each run, its {@linkplain #packClass class} and its end position. */
@@ -50,7 +53,7 @@ abstract sealed class Lead permits StoredLead, HeapLead {
   }
 
   static int getLeadFrequency(int scoreClass) {
-    return scoreClass >>> 16;
+    return scoreClass >>> 16 & 0xFF;
   }
 
   static int getOtherFrequency(int scoreClass) {

@@ -80,6 +80,15 @@ final class LeafClause {
     return documentCounts[termIndexes[rank]];
   }
 
+  /** Returns about the sum of the documents of the terms up to and including {@code lastRank}. */
+  long countDocumentsUpTo(int lastRank) {
+    long count = 0;
+    for (int rank = 0; rank <= lastRank; rank++) {
+      count += estimateDocumentCount(rank);
+    }
+    return count;
+  }
+
   /** Returns a number of documents, live or not, that have the same term. */
   int countMostFrequentTerm() {
     return presentCount > 0 && field instanceof SegmentField
@@ -118,10 +127,17 @@ final class LeafClause {
 
   /** See {@link FieldIndex#findPrefix}. */
   SortedPrefix.@Nullable Cursor findPrefix(
-      int rank, ColumnOrder order, int listCount, LeafContext context) {
+      int rank, ColumnOrder order, int spentCount, LeafContext context) {
     return getTermId(rank) < 0
         ? null
-        : field.findPrefix(getTermId(rank), order, listCount, context);
+        : field.findPrefix(getTermId(rank), order, spentCount, context);
+  }
+
+  /** Like {@link #findPrefix}, for all documents of the leaf. */
+  SortedPrefix.@Nullable Cursor findLeafPrefix(ColumnOrder order, LeafContext context) {
+    return field instanceof SegmentField segment
+        ? segment.findPrefix(segment.getTermCount(), order, Integer.MAX_VALUE, context)
+        : null;
   }
 
   /**
@@ -165,6 +181,26 @@ final class LeafClause {
     scratch.release(matchedCounts);
     scratch.release(wordCounts);
     scratch.release(starts);
+  }
+
+  /**
+   * Returns the score of a document with the length code {@code norm}, unless the clause is a
+   * phrase. It has the term of {@code leadRank}, and once each the others with a bit in {@code
+   * termMask}.
+   */
+  float computeScore(int leadRank, int leadFrequency, int termMask, int norm) {
+    float score = 0;
+    for (int rest = termMask | getTermBit(leadRank); rest != 0; rest &= rest - 1) {
+      int term = Integer.numberOfTrailingZeros(rest);
+      int frequency = term == termIndexes[leadRank] ? leadFrequency : 1;
+      score += weights[clause.weightIndexes()[term]].computeScore((float) frequency, norm);
+    }
+    return score;
+  }
+
+  /** Returns the bit of a term in a mask for {@link #computeScore}. */
+  int getTermBit(int rank) {
+    return 1 << termIndexes[rank];
   }
 
   private boolean tryFindTerms(FieldTerms terms, LeafContext context) {
@@ -220,13 +256,10 @@ final class LeafClause {
 
   private void addScores(int term, int[] starts, int[] frequencies, int count, float[] scores) {
     TokenRows rows = field.getRows();
-    Bm25 bm25 = getFunction();
-    float weight = clause.getWeight(term, weights);
+    TermWeight weight = weights[clause.weightIndexes()[term]];
     for (int i = 0; i < count; i++) {
       if (frequencies[i] > 0) {
-        scores[i] +=
-            Bm25.computeScore(
-                weight, bm25.computeSaturation((float) frequencies[i], rows.getNorm(starts[i])));
+        scores[i] += weight.computeScore((float) frequencies[i], rows.getNorm(starts[i]));
       }
     }
   }

@@ -12,6 +12,7 @@ import com.kavra.search.engine.search.cache.GradualValue;
 import com.kavra.search.engine.search.cache.LeafContext;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +35,15 @@ final class PrefixTable {
   private final UpdateLog log;
   private final boolean isDescending;
 
-  /** By term id. Each has every update before {@link #logPosition}. Written under this lock. */
+  /** By term id. Each has every update before {@link #logPosition}. Added under this lock. */
   private final AtomicReferenceArray<@Nullable SortedPrefix> prefixes;
 
   /**
    * By term id, the documents that searches evaluated for lack of a prefix. Races may lose some.
    */
-  private final int[] listedCounts;
+  private final int[] spentCounts;
 
-  private final Map<Integer, GradualValue<SortedPrefix>> builds = new ConcurrentHashMap<>();
+  private final Map<Integer, Build> builds = new ConcurrentHashMap<>();
 
   /** The terms whose prefix has been charged, which covers its replacements too. */
   @GuardedBy("this")
@@ -53,12 +54,14 @@ final class PrefixTable {
 
   private volatile long logPosition;
 
+  private record Build(DocumentSet documents, GradualValue<SortedPrefix> prefix) {}
+
   PrefixTable(SegmentField field, UpdateLog log, boolean isDescending) {
     this.field = field;
     this.log = log;
     this.isDescending = isDescending;
-    prefixes = new AtomicReferenceArray<>(field.getTermCount());
-    listedCounts = new int[field.getTermCount()];
+    prefixes = new AtomicReferenceArray<>(field.getTermCount() + 1);
+    spentCounts = new int[prefixes.length()];
     memoryBytes = estimateEmptyBytes(field.getTermCount());
     logPosition = log.getEndPosition();
   }
@@ -80,19 +83,22 @@ final class PrefixTable {
    * column} yet. A call that finds no prefix does a part of its build, once searches have spent as
    * much without it.
    *
-   * @param listCount the documents that the search must evaluate without it
+   * @param spentCount the candidates that the search evaluates for lack of it
    */
   SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, NumericColumn column, int listCount, LeafContext context) {
+      int termId, NumericColumn column, int spentCount, LeafContext context) {
     long endPosition = log.getEndPosition();
     if (logPosition < endPosition && !tryApplyUpdates(endPosition)) {
       return null;
     }
     SortedPrefix prefix = prefixes.getAcquire(termId);
     int size = field.estimateDocumentCount(termId);
-    if (prefix == null || prefix.isWorn(size)) {
-      listedCounts[termId] = (int) Math.min(size, (long) listedCounts[termId] + listCount);
-      if (listedCounts[termId] >= size / BUILT_DOCUMENTS_PER_CANDIDATE) {
+    if (prefix != null && prefix.isWorn(size)) {
+      prefixes.compareAndSet(termId, prefix, null);
+    }
+    if (prefix == null) {
+      spentCounts[termId] = (int) Math.min(size, (long) spentCounts[termId] + spentCount);
+      if (spentCount > 0 && spentCounts[termId] >= size / BUILT_DOCUMENTS_PER_CANDIDATE) {
         prefix = continueBuild(termId, context);
       }
     }
@@ -103,19 +109,19 @@ final class PrefixTable {
     if (!tryCharge(termId, context)) {
       return null;
     }
-    DocumentSet documents = field.openDocuments(termId);
-    GradualValue<SortedPrefix> build =
-        builds.computeIfAbsent(
-            termId,
-            _ ->
-                new GradualValue<>(
-                    new SortedPrefixBuilder(documents, log, isDescending), /* memoryBytes= */ 0));
-    SortedPrefix prefix = build.findValue();
+    Build build = builds.get(termId);
+    if (build == null) {
+      DocumentSet documents = field.openDocuments(termId);
+      SortedPrefixBuilder builder = new SortedPrefixBuilder(documents, log, isDescending);
+      Build created = new Build(documents, new GradualValue<>(builder, /* memoryBytes= */ 0));
+      build = Objects.requireNonNullElse(builds.putIfAbsent(termId, created), created);
+    }
+    SortedPrefix prefix = build.prefix.findValue();
     if (prefix == null || !builds.remove(termId, build)) {
       return null;
     }
     synchronized (this) {
-      prefixes.setRelease(termId, prefix.tryApplyUpdates(() -> documents) ? prefix : null);
+      prefixes.setRelease(termId, prefix.tryApplyUpdates(build::documents) ? prefix : null);
       return prefixes.getPlain(termId);
     }
   }
@@ -160,7 +166,11 @@ final class PrefixTable {
     int[] starts = scratch.borrowInts();
     int[] wordCounts = scratch.borrowInts();
     rows.locateRows(documents, count, starts, wordCounts);
+    SortedPrefix leafPrefix = prefixes.getPlain(field.getTermCount());
     for (int i = 0; i < count; i++) {
+      if (leafPrefix != null) {
+        leafPrefix.addUpdate(documents[i], values[i]);
+      }
       for (int position = 0; position < TokenRows.countPositions(wordCounts[i]); position++) {
         int termId = rows.getTermId(starts[i], position);
         SortedPrefix prefix = termId == TokenRows.NO_TERM ? null : prefixes.getPlain(termId);

@@ -6,9 +6,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.set.DocumentSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +35,10 @@ final class ScoreScan {
   /** The weight of the terms about which the lead says nothing. */
   private float unlistedWeight;
 
+  /** Whether the sets tell exactly which terms add to the score. */
+  private boolean hasExactTerms;
+
+  private int requiredTermMask;
   private float requiredWeight;
   private float listedWeight;
 
@@ -44,14 +46,16 @@ final class ScoreScan {
   private boolean hasListedTerm;
 
   // The listed terms that a match may lack, from the highest weight.
-  private final int[] optionalIds;
+  private final int[] optionalRanks;
   private final float[] optionalWeights;
   private int optionalCount;
 
   // Null or empty until a run can compete.
   private @Nullable PositionScan scan;
   private PositionFilter[] optionalSets = {};
-  private PositionFilter @Nullable [] repeatSets;
+
+  /** By rank, once a run needs them. Null for a term that has no such set. */
+  private @Nullable PositionFilter[] repeatSets = {};
 
   // The bitmaps of the current chunk. levels[n] has the positions with every required term and at
   // least n optional ones.
@@ -69,6 +73,7 @@ final class ScoreScan {
 
   // A document of the current run scores at most baseScore + weight * factor, where the factor is
   // repeatFactor if it repeats a listed term.
+  private int scoreClass;
   private float baseScore;
   private float singleFactor;
   private float repeatFactor;
@@ -81,8 +86,9 @@ final class ScoreScan {
     scratch = batch.scratch;
     bm25 = clause.getFunction();
     leadWeight = clause.getWeight(leadRank);
-    optionalIds = new int[clause.getPresentCount()];
-    optionalWeights = new float[optionalIds.length];
+    optionalRanks = new int[clause.getPresentCount()];
+    optionalWeights = new float[optionalRanks.length];
+    hasExactTerms = !clause.clause.isPhrase();
     for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
       addTerm(rank);
     }
@@ -121,6 +127,7 @@ final class ScoreScan {
   private void addTerm(int rank) {
     int termId = clause.getTermId(rank);
     float weight = clause.clause.isPhrase() ? 0 : clause.getWeight(rank);
+    hasExactTerms &= lead.listsTerm(termId) && lead.hasExactSets();
     if (!lead.listsTerm(termId)) {
       unlistedWeight += weight;
       return;
@@ -129,14 +136,15 @@ final class ScoreScan {
     listedWeight += weight;
     if (clause.requiresLaterTerms(leadRank)) {
       requiredWeight += weight;
+      requiredTermMask |= clause.getTermBit(rank);
       return;
     }
     int index = optionalCount++;
     for (; index > 0 && optionalWeights[index - 1] < weight; index--) {
-      optionalIds[index] = optionalIds[index - 1];
+      optionalRanks[index] = optionalRanks[index - 1];
       optionalWeights[index] = optionalWeights[index - 1];
     }
-    optionalIds[index] = termId;
+    optionalRanks[index] = rank;
     optionalWeights[index] = weight;
   }
 
@@ -155,6 +163,7 @@ final class ScoreScan {
       baseScore = unlistedWeight + leadWeight * computeFactor(frequency, norm);
       repeatFactor = listedWeight > 0 ? computeFactor(otherFrequency, norm) : 0;
       if (isRunCompetitive()) {
+        scoreClass = runs[run];
         singleFactor = computeFactor(1, norm);
         PositionScan positions = scan;
         if (positions == null) {
@@ -195,7 +204,8 @@ final class ScoreScan {
     optionalWords = new long[optionalCount][];
     for (int i = 0; i < optionalCount; i++) {
       optionalSets[i] =
-          requireNonNull(lead.openSet(optionalIds[i], TermRelation.CONTAINS, scratch));
+          requireNonNull(
+              lead.openSet(clause.getTermId(optionalRanks[i]), TermRelation.CONTAINS, scratch));
       optionalWords[i] = scratch.borrowLongs();
     }
     return opened;
@@ -221,7 +231,7 @@ final class ScoreScan {
       }
       int stop = Math.min(end, chunkEnd);
       int previousCount = batch.count;
-      position = hasChunkPositions ? selectCandidates(position, stop) : stop;
+      position = hasChunkPositions ? selectCandidates(positions, position, stop) : stop;
       if (batch.count > previousCount) {
         batch.recordTextBound(baseScore + listedWeight * repeatFactor + roundingError);
       }
@@ -260,50 +270,66 @@ final class ScoreScan {
   /** Sets {@link #repeatWords} to at least the positions that repeat a listed term. */
   private void loadRepeats() {
     hasChunkRepeats = true;
-    PositionFilter[] sets = repeatSets != null ? repeatSets : openRepeatSets();
+    if (repeatSets.length == 0) {
+      openRepeatSets();
+    }
     int wordCount = DocumentSet.countWords(chunkEnd - chunkStart);
-    Arrays.fill(repeatWords, 0, wordCount, sets.length == 0 ? -1L : 0);
-    long[] words = scratch.borrowLongs();
-    for (PositionFilter set : sets) {
-      set.fillWords(chunkStart, chunkEnd, words);
-      for (int i = 0; i < wordCount; i++) {
-        repeatWords[i] |= words[i];
+    Arrays.fill(repeatWords, 0, wordCount, 0);
+    long[] setWords = scratch.borrowLongs();
+    for (int rank = leadRank + 1; rank < repeatSets.length; rank++) {
+      PositionFilter set = repeatSets[rank];
+      if (set != null) {
+        set.fillWords(chunkStart, chunkEnd, setWords);
+        addRepeats(setWords, wordCount);
+      } else if ((requiredTermMask & clause.getTermBit(rank)) != 0) {
+        addRepeats(levels[0], wordCount);
       }
     }
-    scratch.release(words);
+    scratch.release(setWords);
+    for (int term = 0; term < optionalCount; term++) {
+      if (repeatSets[optionalRanks[term]] == null) {
+        addRepeats(optionalWords[term], wordCount);
+      }
+    }
   }
 
-  /** Returns the repeats of every listed term, or no set if the lead lacks one. */
-  private PositionFilter[] openRepeatSets() {
-    List<PositionFilter> sets = new ArrayList<>();
-    for (int rank = leadRank + 1; rank < clause.getPresentCount(); rank++) {
+  private void addRepeats(long[] words, int wordCount) {
+    for (int i = 0; i < wordCount; i++) {
+      repeatWords[i] |= words[i];
+    }
+  }
+
+  private void openRepeatSets() {
+    repeatSets = new PositionFilter[clause.getPresentCount()];
+    for (int rank = leadRank + 1; rank < repeatSets.length; rank++) {
       if (lead.listsTerm(clause.getTermId(rank))) {
-        PositionFilter set = lead.openSet(clause.getTermId(rank), TermRelation.REPEATS, scratch);
-        if (set == null) {
-          sets.clear();
-          break;
+        repeatSets[rank] = lead.openSet(clause.getTermId(rank), TermRelation.REPEATS, scratch);
+        if (repeatSets[rank] == null && optionalCount == 0) {
+          // Any candidate may repeat this term.
+          return;
         }
-        sets.add(set);
       }
     }
-    repeatSets = sets.toArray(new PositionFilter[0]);
-    return repeatSets;
   }
 
   /**
    * Adds the candidates from {@code start} to {@code end - 1}, which lie in one run and one chunk,
    * until the batch is full. Returns the first position that it has not examined.
    */
-  private int selectCandidates(int start, int end) {
+  private int selectCandidates(PositionScan positions, int start, int end) {
     int level = 0;
     for (float weight = requiredWeight;
         level + 1 < levels.length && baseScore + weight * repeatFactor < minScore; ) {
       weight += optionalWeights[level++];
     }
-    boolean hasRepeats = repeatFactor > singleFactor;
+    boolean hasRepeats = listedWeight > 0 && Lead.getOtherFrequency(scoreClass) > 1;
     if (hasRepeats && !hasChunkRepeats) {
       loadRepeats();
     }
+    boolean isExact =
+        hasExactTerms
+            && (scoreClass & Lead.EXACT_FLAG) != 0
+            && (positions.getProvenConditions() & CandidateBatch.CLAUSE_CONDITION) != 0;
     long[] words = levels[level];
     boolean needsRepeat = hasRepeats && baseScore + listedWeight * singleFactor < minScore;
     long[] requiredWords = needsRepeat ? repeatWords : words;
@@ -313,22 +339,21 @@ final class ScoreScan {
       long bits = words[word] & requiredWords[word];
       if (bits != 0) {
         bits &= (word == firstWord ? -1L << start : -1L) & (word == lastWord ? -1L >>> -end : -1L);
-        int firstPosition = chunkStart + word * Long.SIZE;
-        if (optionalCount == 0) {
-          batch.addPositions(firstPosition, bits);
-        } else {
-          addCompetitive(word, bits, hasRepeats ? repeatWords[word] : 0);
-        }
+        addCompetitive(word, bits, hasRepeats ? repeatWords[word] : 0, isExact);
         if (batch.isFull()) {
-          return Math.min(end, firstPosition + Long.SIZE);
+          return Math.min(end, chunkStart + (word + 1) * Long.SIZE);
         }
       }
     }
     return end;
   }
 
-  /** Adds those of {@code bits} of a chunk's {@code word} whose optional terms weigh enough. */
-  private void addCompetitive(int word, long bits, long repeatBits) {
+  /**
+   * Adds those of {@code bits} of a chunk's {@code word} whose terms weigh enough.
+   *
+   * @param isExact whether the class and the sets give the score of a document without repeats
+   */
+  private void addCompetitive(int word, long bits, long repeatBits, boolean isExact) {
     float slack = baseScore + listedWeight * repeatFactor - minScore;
     long candidates = bits;
     for (int term = 0;
@@ -342,10 +367,26 @@ final class ScoreScan {
       for (int term = 0; term < optionalCount; term++) {
         weight += optionalWeights[term] * (float) ((int) (optionalWords[term][word] >>> bit) & 1);
       }
-      float factor = (repeatBits >>> bit & 1) == 0 ? singleFactor : repeatFactor;
-      if (baseScore + weight * factor >= minScore) {
-        batch.addPosition(chunkStart + word * Long.SIZE + bit);
+      boolean mayRepeat = (repeatBits >>> bit & 1) != 0;
+      if (baseScore + weight * (mayRepeat ? repeatFactor : singleFactor) >= minScore) {
+        batch.addCandidate(
+            chunkStart + word * Long.SIZE + bit,
+            isExact && !mayRepeat ? computeExactScore(word, bit) : HitBatch.UNKNOWN_SCORE);
       }
     }
+  }
+
+  /**
+   * The result is too low for a document that has a rarer term. If its true score can compete, it
+   * was collected through that term, and is not collected again.
+   */
+  private float computeExactScore(int word, int bit) {
+    int termMask = requiredTermMask;
+    for (int term = 0; term < optionalCount; term++) {
+      termMask |=
+          clause.getTermBit(optionalRanks[term]) * ((int) (optionalWords[term][word] >>> bit) & 1);
+    }
+    return clause.computeScore(
+        leadRank, Lead.getLeadFrequency(scoreClass), termMask, Lead.getNorm(scoreClass));
   }
 }

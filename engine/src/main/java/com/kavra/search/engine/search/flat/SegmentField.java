@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,7 @@ final class SegmentField implements FieldIndex, LeafValue {
 
   @Override
   public int estimateDocumentCount(int termId) {
-    return terms.documentCounts[termId];
+    return termId == getTermCount() ? stored.getMaxDocument() : terms.documentCounts[termId];
   }
 
   @Override
@@ -113,7 +114,7 @@ final class SegmentField implements FieldIndex, LeafValue {
 
   @Override
   public SortedPrefix.@Nullable Cursor findPrefix(
-      int termId, ColumnOrder order, int listCount, LeafContext context) {
+      int termId, ColumnOrder order, int spentCount, LeafContext context) {
     UpdateLog log = order.column().findUpdateLog(stored.getMaxDocument());
     if (log == null) {
       return null;
@@ -130,14 +131,20 @@ final class SegmentField implements FieldIndex, LeafValue {
         releaseBytes(replaced.getMemoryBytes());
       }
     }
-    return table.findPrefix(termId, order.column(), listCount, context);
+    return table.findPrefix(termId, order.column(), spentCount, context);
   }
 
+  /** Returns the number of ids. As the id of a prefix, that number stands for every document. */
   int getTermCount() {
     return leads.length();
   }
 
   DocumentSet openDocuments(int termId) {
+    if (termId == getTermCount()) {
+      FixedBitSet documents = new FixedBitSet(stored.getMaxDocument());
+      documents.set(0, documents.length());
+      return DocumentSet.fromBits(documents);
+    }
     return stored.findPostings(terms.ids.get(termId, new BytesRef())).getDocuments();
   }
 

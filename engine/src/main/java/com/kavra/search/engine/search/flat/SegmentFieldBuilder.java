@@ -41,6 +41,7 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
     MEASURE_ROWS,
     APPEND_ROWS,
     FILL_ROWS,
+    FLUSH_ROWS,
     UNSUPPORTED,
     COMPLETE
   }
@@ -64,6 +65,7 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
 
   private @Nullable OccurrenceBatches occurrences;
   private @Nullable TokenRowWriter rows;
+  private @Nullable RowScatter scatter;
 
   /** By document, one more than its last position. Empty unless the rows were measured. */
   private char[] positionCounts = {};
@@ -100,6 +102,10 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
       case NUMBER_TERMS -> numberTerms();
       case APPEND_ROWS -> appendRows(scratch);
       case MEASURE_ROWS, FILL_ROWS -> readOccurrences(scratch);
+      case FLUSH_ROWS -> {
+        phase = requireNonNull(scatter).flushSome(scratch) ? Phase.COMPLETE : phase;
+        checkScatter();
+      }
       case UNSUPPORTED -> {
         return Optional.empty();
       }
@@ -169,6 +175,7 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
     }
     scratch.release(tokenCounts);
     if (hasFailed || nextIndex == field.getMaxDocument()) {
+      scatter = new RowScatter(writer, field.getMaxDocument());
       startPhase(hasFailed ? Phase.UNSUPPORTED : Phase.FILL_ROWS);
     }
   }
@@ -185,7 +192,10 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
       } else if (phase == Phase.MEASURE_ROWS) {
         measureRows(documents, positions, count);
       } else {
-        fillRows(documents, positions, count, scratch);
+        budget -=
+            requireNonNull(scatter)
+                .addOccurrences(nextIndex - 1, documents, positions, count, scratch);
+        checkScatter();
       }
     }
     scratch.release(positions);
@@ -194,7 +204,7 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
 
   private void openNextTerm() {
     if (nextIndex == termCount) {
-      startPhase(phase == Phase.MEASURE_ROWS ? Phase.APPEND_ROWS : Phase.COMPLETE);
+      startPhase(phase == Phase.MEASURE_ROWS ? Phase.APPEND_ROWS : Phase.FLUSH_ROWS);
     } else {
       iterator.seekAddress(termAddresses[nextIndex++]);
       occurrences = new OccurrenceBatches(iterator.openPostings());
@@ -208,21 +218,14 @@ final class SegmentFieldBuilder implements StepwiseBuilder<Optional<SegmentField
     }
   }
 
-  private void fillRows(int[] documents, int[] positions, int count, Scratch scratch) {
-    TokenRowWriter writer = requireNonNull(rows);
-    int[] starts = scratch.borrowInts();
-    int[] wordCounts = scratch.borrowInts();
-    writer.openRows().locateRows(documents, count, starts, wordCounts);
-    scratch.release(wordCounts);
-    scratch.release(starts);
-    for (int i = 0; i < count; i++) {
-      if (!writer.trySetTerm(documents[i], positions[i], nextIndex - 1)) {
-        boolean isMeasured = positionCounts.length > 0;
-        rows = null;
-        positionCounts = new char[isMeasured ? 0 : field.getMaxDocument()];
-        startPhase(isMeasured ? Phase.UNSUPPORTED : Phase.MEASURE_ROWS);
-        return;
-      }
+  /** Starts again if the rows have refused an occurrence, unless they were measured. */
+  private void checkScatter() {
+    if (requireNonNull(scatter).hasFailed()) {
+      boolean isMeasured = positionCounts.length > 0;
+      rows = null;
+      scatter = null;
+      positionCounts = new char[isMeasured ? 0 : field.getMaxDocument()];
+      startPhase(isMeasured ? Phase.UNSUPPORTED : Phase.MEASURE_ROWS);
     }
   }
 

@@ -47,26 +47,42 @@ final class SignatureScan {
   int retainCandidates(IntsRef occurrences, float minScore) {
     int[] documents = occurrences.ints;
     long[] signatures = field.getSignatures();
-    int count = 0;
-    for (int i = 0; i < occurrences.length; i++) {
+    int count = requiredBits == 0 ? occurrences.length : 0;
+    for (int i = count; i < occurrences.length; i++) {
       int document = documents[i];
       documents[count] = document;
       count += (signatures[document] & requiredBits) == requiredBits ? 1 : 0;
     }
     float[] weights = minScore > 0 && count > 0 ? listWeights() : null;
+    // Most documents have the lead once and no other term, and then cannot compete at any length.
+    boolean needsSecondTerm =
+        weights != null
+            && Bm25.computeScore(weights[leadRank], clause.getFunction().computeSaturation(1, 0))
+                < minScore;
     int keptCount = 0;
     for (int first = 0, end = 0; first < count; first = end) {
       int document = documents[first];
+      end++;
       while (end < count && documents[end] == document) {
         end++;
       }
-      documents[keptCount] = document;
-      boolean isCompetitive =
-          weights == null
-              || computeBound(document, end - first, signatures[document], weights) >= minScore;
-      keptCount += isCompetitive ? 1 : 0;
+      if (weights == null
+          || ((!needsSecondTerm
+                  || end - first > 1
+                  || hasOtherTerm(signatures, document, weights.length))
+              && computeBound(document, end - first, signatures[document], weights) >= minScore)) {
+        documents[keptCount++] = document;
+      }
     }
     return keptCount;
+  }
+
+  private boolean hasOtherTerm(long[] signatures, int document, int endRank) {
+    boolean hasTerm = false;
+    for (int rank = leadRank + 1; rank < endRank; rank++) {
+      hasTerm |= (signatures[document] & termBits[rank]) == termBits[rank];
+    }
+    return hasTerm;
   }
 
   /** A phrase occurs no more often than its lead, which therefore has the whole weight. */

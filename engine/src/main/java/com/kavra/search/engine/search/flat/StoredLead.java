@@ -94,9 +94,10 @@ final class StoredLead extends Lead {
       int scoreClass = stored.scoreClasses()[run];
       runs[2 * run] =
           packClass(
-              (int) ScoreClass.getMaxLeadFrequency(scoreClass),
-              (int) ScoreClass.getMaxOtherFrequency(scoreClass),
-              ScoreClass.getMinNorm(scoreClass));
+                  (int) ScoreClass.getMaxLeadFrequency(scoreClass),
+                  (int) ScoreClass.getMaxOtherFrequency(scoreClass),
+                  ScoreClass.getMinNorm(scoreClass))
+              | (ScoreClass.isExact(scoreClass) ? EXACT_FLAG : 0);
       runs[2 * run + 1] = stored.starts()[run + 1];
     }
     return runs;

@@ -23,6 +23,12 @@ public record ColumnOrder(
             sort.toKey(sort.isDescending() ? requiredRange.max() : requiredRange.min()));
   }
 
+  /** Returns whether no value of the column precedes the first key. */
+  public boolean startsAtExtreme(HitCollector collector) {
+    return getFirstKey(collector)
+        <= sort.toKey(sort.isDescending() ? column.getMaximum() : column.getMinimum());
+  }
+
   /** Returns the highest key with which a document that has a value can still be collected. */
   public long getLastKey(HitCollector collector) {
     return requiredRange == null

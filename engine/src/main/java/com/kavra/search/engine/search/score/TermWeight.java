@@ -13,6 +13,11 @@ public record TermWeight(float weight, Bm25 bm25, int baseFactor) {
     return weight * (float) baseFactor;
   }
 
+  /** Returns the BM25 score of {@code frequency} in a field with the length code {@code norm}. */
+  public float computeScore(float frequency, int norm) {
+    return Bm25.computeScore(weight, bm25.computeSaturation(frequency, norm));
+  }
+
   /** Returns a score that no document exceeds. */
   public float getScoreLimit() {
     return getBaseScore() + weight;
