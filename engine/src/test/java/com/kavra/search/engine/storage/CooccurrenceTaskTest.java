@@ -54,23 +54,41 @@ final class CooccurrenceTaskTest {
     long fullBytes = sumCooccurrenceBytes(harness.writeCheckpoint());
     long requiredBytes = harness.getEngine().getStatistics().diskBytes() - fullBytes;
 
-    // The files may take half of the space that is free without them.
+    // The files may take two thirds of the space that is free without them.
     freeDiskBytes = 0;
     reopenFinalized(original);
-    Path small = fillSpace(fullBytes / 2 + requiredBytes, /* minutes= */ 0);
+    Path small = fillSpace(fullBytes * 3 / 8 + requiredBytes, /* minutes= */ 0);
     assertThat(sumCooccurrenceBytes(small)).isBetween(fullBytes / 6, fullBytes / 4);
     assertThat(readFileIds(small)).containsAllEntriesOf(readFileIds(original));
 
-    Path large = fillSpace(fullBytes * 3 / 2 + requiredBytes, /* minutes= */ 1);
+    Path large = fillSpace(fullBytes * 9 / 8 + requiredBytes, /* minutes= */ 1);
     assertThat(sumCooccurrenceBytes(large)).isBetween(fullBytes * 3 / 5, fullBytes * 3 / 4);
     assertThat(readFileIds(large)).containsAllEntriesOf(readFileIds(small));
 
     long scarceBytes = fullBytes * 4 / 5 + requiredBytes;
     assertThat(readFileIds(fillSpace(scarceBytes, /* minutes= */ 2))).isEqualTo(readFileIds(large));
     Path shrunk = fillSpace(scarceBytes, /* minutes= */ 5);
-    assertThat(sumCooccurrenceBytes(shrunk)).isBetween(fullBytes / 6, fullBytes * 2 / 5);
+    assertThat(sumCooccurrenceBytes(shrunk)).isBetween(fullBytes / 3, fullBytes * 8 / 15);
     assertThat(readFileIds(shrunk)).containsAllEntriesOf(readFileIds(small));
     assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT);
+  }
+
+  @Test
+  void filesMakeRoomForAMoveAndGrowAgain() throws IOException {
+    startAddition(loadWithoutFile(/* otherPartitionCount= */ 0));
+    runDueTasks();
+    long fullBytes = sumCooccurrenceBytes(harness.writeCheckpoint());
+    long capacityBytes = harness.getEngine().getStatistics().diskBytes() + fullBytes * 3 / 5;
+    assertThat(sumCooccurrenceBytes(fillSpace(capacityBytes, /* minutes= */ 0)))
+        .isEqualTo(fullBytes);
+
+    harness.getEngine().requestNodeDiskSpace();
+    fillSpace(capacityBytes, /* minutes= */ 1);
+    assertThat(sumCooccurrenceBytes(fillSpace(capacityBytes, /* minutes= */ 2)))
+        .isBetween(fullBytes / 3, fullBytes * 8 / 15);
+
+    assertThat(sumCooccurrenceBytes(fillSpace(capacityBytes, /* minutes= */ 20)))
+        .isGreaterThan(fullBytes * 4 / 5);
   }
 
   @Test
@@ -87,7 +105,7 @@ final class CooccurrenceTaskTest {
     assertThat(sumCooccurrenceBytes(single)).isBetween(budgetBytes * 4 / 5, budgetBytes);
 
     harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V6));
-    Path converted = fillSpace(requiredBytes + 2 * budgetBytes, /* minutes= */ 1);
+    Path converted = fillSpace(requiredBytes + 3 * budgetBytes / 2, /* minutes= */ 1);
 
     assertThat(readFileIds(converted))
         .containsKey(FILE_NAME)

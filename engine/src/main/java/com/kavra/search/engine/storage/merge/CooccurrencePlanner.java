@@ -11,12 +11,13 @@ import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fits the co-occurrence files of an engine into the node's disk space and heap. The files of all
- * engines together get what one merge could take if none of them existed, and each segment gets the
+ * engines together get most of the space that would be free without them, and each segment gets the
  * same share of its full size: its <em>target</em>. Confined to the writer thread. See
  * journal/cooccurrence-budget.md.
  */
@@ -31,10 +32,13 @@ final class CooccurrencePlanner {
   private static final double MIN_GROWTH_SHARE = 0.2;
 
   /** Files shrink once they have this multiple of their target. */
-  private static final double MAX_TARGET_RATIO = 1.5;
+  private static final double MAX_TARGET_RATIO = 1.15;
 
-  /** They shrink by whole parts, to at most this multiple. */
-  private static final double SHRUNK_TARGET_RATIO = 1.2;
+  /** For this time after a move has not fitted the disk, the files get half of their space. */
+  private static final long SPACE_REQUEST_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** How long an excess lasts before files shrink, while documents or partitions arrive. */
+  private static final long URGENT_SHRINK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   // The least part of the full size that is worth a task. The single file cannot grow later.
   private static final int MIN_PARTS_DIVISOR = 32;
@@ -57,12 +61,17 @@ final class CooccurrencePlanner {
   private @Nullable Long excessStartNanos;
 
   private boolean isShrinkDue;
+  private long seenRequestCount;
+
+  /** The time of the last request for disk space, until it has expired. */
+  private @Nullable Long requestNanos;
 
   CooccurrencePlanner(EngineContext context, LeafSet leaves, FreeDiskMonitor disk) {
     this.context = context;
     this.leaves = leaves;
     this.disk = disk;
     this.budget = context.memory().getMergeBudget();
+    this.seenRequestCount = budget.getDiskSpaceRequestCount();
   }
 
   /** Counts the current segments in the node's totals. */
@@ -93,14 +102,21 @@ final class CooccurrencePlanner {
   }
 
   /** Called periodically. */
-  void recordSample(long nowNanos) {
+  void recordSample(long nowNanos, Workload workload) {
+    if (seenRequestCount != budget.getDiskSpaceRequestCount()) {
+      seenRequestCount = budget.getDiskSpaceRequestCount();
+      requestNanos = nowNanos;
+    } else if (requestNanos != null && nowNanos - requestNanos > SPACE_REQUEST_NANOS) {
+      requestNanos = null;
+    }
     if (streamIdleSegments().noneMatch(this::exceedsTarget)) {
       excessStartNanos = null;
     } else if (excessStartNanos == null) {
       excessStartNanos = nowNanos;
     }
-    isShrinkDue =
-        excessStartNanos != null && nowNanos - excessStartNanos >= FreeDiskMonitor.SHORTAGE_NANOS;
+    boolean isUrgent = workload == Workload.LOADING || requestNanos != null;
+    long delayNanos = isUrgent ? URGENT_SHRINK_DELAY_NANOS : FreeDiskMonitor.SHORTAGE_NANOS;
+    isShrinkDue = excessStartNanos != null && nowNanos - excessStartNanos >= delayNanos;
   }
 
   /**
@@ -187,10 +203,7 @@ final class CooccurrencePlanner {
         : streamIdleSegments()
             .filter(this::exceedsTarget)
             .findFirst()
-            .map(
-                leaf ->
-                    CooccurrenceTask.Plan.createShrinking(
-                        leaf, (long) (SHRUNK_TARGET_RATIO * (double) computeGenerousTarget(leaf))));
+            .map(leaf -> CooccurrenceTask.Plan.createShrinking(leaf, computeGenerousTarget(leaf)));
   }
 
   /** Records that files were removed. Only the next checkpoint frees their space. */
@@ -212,7 +225,8 @@ final class CooccurrencePlanner {
   }
 
   private long computeTargetBytes(long ownFullBytes, FreeDisk space) {
-    return (long) ((double) ownFullBytes * budget.computeCooccurrenceShare(ownFullBytes, space));
+    double share = budget.computeCooccurrenceShare(ownFullBytes, space);
+    return (long) ((double) ownFullBytes * Math.min(1, requestNanos == null ? share : share / 2));
   }
 
   /** Returns the most bytes that are worth writing for the segment of {@code leaf}. */

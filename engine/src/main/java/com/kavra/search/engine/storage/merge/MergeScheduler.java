@@ -160,7 +160,7 @@ public final class MergeScheduler {
     workloadDetector.recordSample(nowNanos, liveCount, textChangeCount);
     reclaimer.recordSample();
     disk.recordSample(nowNanos);
-    cooccurrences.recordSample(nowNanos);
+    cooccurrences.recordSample(nowNanos, workloadDetector.getWorkload());
     long searchCount = context.searchCounter().sumThenReset();
     leaves.getLeaves().forEach(leaf -> leaf.addSearches(searchCount));
     // Other replicas and downloads fill the disk too, so the next merge needs a recent figure.

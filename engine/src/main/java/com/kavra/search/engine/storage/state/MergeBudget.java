@@ -69,6 +69,9 @@ public final class MergeBudget {
   /** The same for a rewrite, which frees more than it takes. */
   private static final int REWRITE_HEADROOM_DIVISOR = 4;
 
+  /** The same for the co-occurrence files, which shrink when their space is needed. */
+  private static final int COOCCURRENCE_HEADROOM_DIVISOR = 3;
+
   /** This share is always available, so that large merges block no small one. */
   private static final int SMALL_MERGE_DIVISOR = 16;
 
@@ -162,16 +165,16 @@ public final class MergeBudget {
 
   /**
    * Returns the share of their full size, at least {@code minFullBytes}, that the node's
-   * co-occurrence files may have.
+   * co-occurrence files may have. It exceeds 1 on a large disk.
    */
   public double computeCooccurrenceShare(long minFullBytes, FreeDisk disk) {
     long limitBytes =
         computeAvailableDiskBytes(
             disk.addBytes(usedCooccurrenceBytes.get()),
             /* reservedBytes= */ 0,
-            MERGE_HEADROOM_DIVISOR);
+            COOCCURRENCE_HEADROOM_DIVISOR);
     long fullBytes = Math.max(minFullBytes, fullCooccurrenceBytes.get());
-    return limitBytes >= fullBytes ? 1 : (double) limitBytes / (double) fullBytes;
+    return (double) limitBytes / (double) Math.max(1, fullBytes);
   }
 
   /** Returns what one more merge may take. It never makes the node refuse writes. */
