@@ -37,6 +37,10 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class EmbeddedSearcher {
   private static final IndexId INDEX_ID = new IndexId(0);
+
+  /** A node lets its cache use the heap that its data leaves free, which is about half. */
+  private static final int INVERSE_FREE_HEAP_SHARE = 2;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final SearchCache cache = SearchCache.createDefault();
@@ -60,6 +64,7 @@ final class EmbeddedSearcher {
    */
   EmbeddedSearcher(EngineSnapshot snapshot, int shardCount) {
     this.shardCount = shardCount;
+    cache.limitCapacity(Runtime.getRuntime().maxMemory() / INVERSE_FREE_HEAP_SHARE);
     searcher.visitStatistics(
         EmbeddedShard.SCHEMA, snapshot, SearchScope.ALL_PARTITIONS, statistics::put);
   }

@@ -38,7 +38,7 @@ final class CachePool {
   static final class Region {
     private final EntryList oldestFirst = new EntryList();
     private final AtomicLong usedBytes = new AtomicLong();
-    private volatile long capacityBytes;
+    private long capacityBytes;
   }
 
   /** Each array is immutable. Written under this pool's lock. */
@@ -76,11 +76,6 @@ final class CachePool {
 
   synchronized boolean hasSpareCapacity(long byteCount) {
     return ordinaryValues.usedBytes.get() + byteCount <= ordinaryValues.capacityBytes / 2;
-  }
-
-  /** Leaves a fifth of the limit to the values that searches cannot do without. */
-  boolean hasRoomForBuiltValue(long byteCount) {
-    return getBuiltBytes() + byteCount <= builtValues.capacityBytes / 5 * 4;
   }
 
   synchronized boolean canHold(long byteCount) {

@@ -87,8 +87,8 @@ public final class LeafContext {
   }
 
   /** Returns whether {@link #putBuiltValue} can add {@code byteCount} without evicting a value. */
-  public boolean hasRoomForBuiltValue(CacheKey<?> key, long byteCount) {
-    return session.getCache().getPool(key).hasRoomForBuiltValue(byteCount);
+  public boolean hasRoomForBuiltValue(long byteCount) {
+    return session.getCache().hasRoomForBuiltValue(byteCount);
   }
 
   /**

@@ -44,6 +44,9 @@ public final class SearchCache {
   @GuardedBy("this")
   private long limitBytes;
 
+  /** Leaves room for the built values that searches need, and for ordinary values. */
+  private volatile long maxOptionalBuiltBytes;
+
   /**
    * Counters since the cache was created, and its current size. A lookup is of one key in one leaf.
    *
@@ -87,8 +90,10 @@ public final class SearchCache {
    */
   public synchronized void limitCapacity(long maxBytes) {
     limitBytes = Math.max(0, maxBytes);
-    fieldPool.setBuiltCapacity(
-        Math.min(limitBytes, LongMath.saturatedMultiply(MAX_BUILT_MULTIPLE, capacityBytes)));
+    long builtBytes =
+        Math.min(limitBytes, LongMath.saturatedMultiply(MAX_BUILT_MULTIPLE, capacityBytes));
+    fieldPool.setBuiltCapacity(builtBytes);
+    maxOptionalBuiltBytes = Math.min(builtBytes / 8 * 7, limitBytes - capacityBytes / 3);
     long ordinaryBytes = Math.clamp(limitBytes - fieldPool.getBuiltBytes(), 0, capacityBytes);
     textPool.setOrdinaryCapacity(ordinaryBytes / INVERSE_TEXT_SHARE);
     fieldPool.setOrdinaryCapacity(ordinaryBytes - ordinaryBytes / INVERSE_TEXT_SHARE);
@@ -108,6 +113,11 @@ public final class SearchCache {
         textPool.getEvictionCount() + fieldPool.getEvictionCount(),
         getUsedBytes(),
         capacityBytes);
+  }
+
+  /** Returns whether built values that searches can do without may take {@code byteCount} more. */
+  boolean hasRoomForBuiltValue(long byteCount) {
+    return fieldPool.getBuiltBytes() + byteCount <= maxOptionalBuiltBytes;
   }
 
   /** Returns the pool that holds the values of {@code key}. */

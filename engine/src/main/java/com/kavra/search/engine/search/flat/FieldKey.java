@@ -41,7 +41,8 @@ record FieldKey(String name) implements CacheKey<LeafValue> {
 
   private @Nullable LeafValue startBuild(StoredField stored, LeafContext context) {
     long memoryBytes = SegmentFieldBuilder.estimateMemoryBytes(stored);
-    if (!context.hasRoomForBuiltValue(this, memoryBytes)) {
+    // Rows without room for leads and prefixes would be slower than the general executor.
+    if (!context.hasRoomForBuiltValue(memoryBytes + memoryBytes / 4)) {
       return null;
     }
     LeafValue build = createBuild(stored, context);

@@ -102,20 +102,23 @@ public final class FlatLeaf {
         MAX_RANKED_CANDIDATES + MAX_RANKED_CANDIDATES_PER_HIT * collector.getLimit();
     HitBatch batch = new HitBatch(this, distinct, functions, maxCandidateCount, scratch);
     int unrankedMask = 0;
+    boolean hasPrefixes = true;
     for (int index = 0; index < clauses.length; index++) {
       boolean isRanked =
           query.sortColumn == null
               ? tryRankByScore(index, batch)
               : tryRankByColumn(index, query.sortColumn, batch);
-      unrankedMask |= isRanked ? 0 : 1 << index;
+      if (!isRanked) {
+        unrankedMask |= 1 << index;
+        LeafClause clause = clauses[index];
+        hasPrefixes &= clause != null && clause.hasRoomForPrefixes();
+      }
     }
     batch.releaseArrays();
     return unrankedMask == 0
         ? null
         : new Remainder(
-            distinct.getRemainderCollector(),
-            query.selectClauses(unrankedMask),
-            (unrankedMask & unindexedClauseMask) == 0);
+            distinct.getRemainderCollector(), query.selectClauses(unrankedMask), hasPrefixes);
   }
 
   /** Adds the leaf's hits to {@code counter}, or returns false having added none. */

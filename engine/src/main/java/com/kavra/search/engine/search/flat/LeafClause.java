@@ -133,6 +133,11 @@ final class LeafClause {
         : field.findPrefix(getTermId(rank), order, spentCount, context);
   }
 
+  /** Returns whether searches get the sorted prefixes that repay their cost. */
+  boolean hasRoomForPrefixes() {
+    return field instanceof SegmentField segment && !segment.isFull();
+  }
+
   /** Like {@link #findPrefix}, for all documents of the leaf. */
   SortedPrefix.@Nullable Cursor findLeafPrefix(ColumnOrder order, LeafContext context) {
     return field instanceof SegmentField segment

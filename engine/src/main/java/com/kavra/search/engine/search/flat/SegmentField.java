@@ -35,6 +35,12 @@ final class SegmentField implements FieldIndex, LeafValue {
   /** A lead up to this size costs less to list than the general executor takes to plan. */
   private static final int MAX_UNCACHED_LEAD_SIZE = 1024;
 
+  /** Building a lead of this many documents costs as much as one search without it. */
+  private static final int LEAD_SIZE_PER_REQUEST = 1024;
+
+  /** The room that leads on the heap leave to prefixes, which gain more for each byte. */
+  private static final long PREFIX_BYTES_PER_DOCUMENT = 4;
+
   private static final long GROWTH_BYTES_PER_DOCUMENT = 16;
   private static final long BASE_GROWTH_BYTES = 64 << 20;
   private static final long MIN_CHARGE_BYTES = 64 << 10;
@@ -46,6 +52,10 @@ final class SegmentField implements FieldIndex, LeafValue {
   private final @Nullable FieldCooccurrences cooccurrences;
   private final long baseBytes;
   private final AtomicReferenceArray<@Nullable Lead> leads;
+
+  /** By term id, the searches that lacked its lead. Races may lose some. */
+  private final byte[] requestCounts;
+
   private final Map<OrderKey, PrefixTable> prefixTables = new ConcurrentHashMap<>();
 
   /** The heap of the leads and prefixes. */
@@ -54,6 +64,8 @@ final class SegmentField implements FieldIndex, LeafValue {
 
   /** At least {@link #usedBytes}. It grows in steps, since each replaces the cache's entry. */
   private volatile long chargedBytes;
+
+  private volatile boolean isFull;
 
   private record OrderKey(String column, boolean isDescending) {}
 
@@ -77,8 +89,11 @@ final class SegmentField implements FieldIndex, LeafValue {
     this.rows = rows.openRows();
     this.cooccurrences = cooccurrences;
     this.leads = new AtomicReferenceArray<>(terms.documentCounts.length);
+    this.requestCounts = new byte[leads.length()];
     this.baseBytes =
-        rows.getMemoryBytes() + terms.ids.getMemoryBytes() + 3L * Integer.BYTES * leads.length();
+        rows.getMemoryBytes()
+            + terms.ids.getMemoryBytes()
+            + (3L * Integer.BYTES + 1) * leads.length();
   }
 
   @Override
@@ -150,18 +165,34 @@ final class SegmentField implements FieldIndex, LeafValue {
 
   /** Charges the cache for {@code byteCount} more, and returns false if there is no room. */
   boolean tryReserve(long byteCount, LeafContext context) {
+    boolean isReserved = tryReserve(byteCount, /* spareBytes= */ 0, context);
+    isFull = !isReserved;
+    return isReserved;
+  }
+
+  /** Returns whether the last prefix or stored lead that a search asked for had no room. */
+  boolean isFull() {
+    return isFull;
+  }
+
+  /** Reserves {@code byteCount} only if {@code spareBytes} more would fit too. */
+  private boolean tryReserve(long byteCount, long spareBytes, LeafContext context) {
     synchronized (this) {
       long requiredBytes = usedBytes + byteCount;
-      if (requiredBytes <= chargedBytes) {
-        usedBytes = requiredBytes;
-        return true;
-      }
-      long newChargedBytes = requiredBytes + Math.max(MIN_CHARGE_BYTES, requiredBytes / 8);
-      if (requiredBytes > BASE_GROWTH_BYTES + GROWTH_BYTES_PER_DOCUMENT * stored.getMaxDocument()
-          || !context.hasRoomForBuiltValue(key, newChargedBytes - chargedBytes)) {
+      long newChargedBytes =
+          requiredBytes <= chargedBytes
+              ? chargedBytes
+              : requiredBytes + Math.max(MIN_CHARGE_BYTES, requiredBytes / 16);
+      long missingBytes = newChargedBytes - chargedBytes + spareBytes;
+      long maxBytes = BASE_GROWTH_BYTES + GROWTH_BYTES_PER_DOCUMENT * stored.getMaxDocument();
+      if (requiredBytes + spareBytes > maxBytes
+          || (missingBytes > 0 && !context.hasRoomForBuiltValue(missingBytes))) {
         return false;
       }
       usedBytes = requiredBytes;
+      if (newChargedBytes == chargedBytes) {
+        return true;
+      }
       chargedBytes = newChargedBytes;
     }
     context.putBuiltValue(key, this);
@@ -181,7 +212,9 @@ final class SegmentField implements FieldIndex, LeafValue {
     }
     int size = terms.documentCounts[termId];
     long byteCount = HeapLead.estimateMemoryBytes(size);
-    if (size <= MAX_HEAP_LEAD_SIZE && tryReserve(byteCount, context)) {
+    requestCounts[termId] = (byte) Math.min(Byte.MAX_VALUE, requestCounts[termId] + 1);
+    if (size <= Math.min(MAX_HEAP_LEAD_SIZE, requestCounts[termId] * LEAD_SIZE_PER_REQUEST)
+        && tryReserve(byteCount, PREFIX_BYTES_PER_DOCUMENT * stored.getMaxDocument(), context)) {
       try {
         return keepLead(termId, HeapLeadBuilder.buildLead(termId, openDocuments(termId), rows));
       } catch (RuntimeException | OutOfMemoryError e) {
