@@ -1,5 +1,6 @@
 package com.kavra.search.benchmark.node;
 
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.FrameBatcher;
 import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.ItemOutcome;
@@ -44,7 +45,7 @@ final class FrameSender {
   FrameSender(RemoteShard shard, Transport transport, int shardCount, long firstRequestId) {
     this.shard = shard;
     this.transport = transport;
-    tickNanos = FrameBatcher.computeMinTickNanos(shardCount);
+    tickNanos = FrameBatcher.computeMinTickNanos(WaveSettings.DEFAULT, shardCount);
     nextRequestId = Frame.computeFrameRequestId(firstRequestId);
   }
 

@@ -1,5 +1,7 @@
 package com.kavra.search.cluster.search;
 
+import java.time.Duration;
+
 /**
  * When a search asks a few shards first, to get a threshold for the others. None of the limits
  * changes a result. See journal/fan-out.md.
@@ -10,15 +12,29 @@ package com.kavra.search.cluster.search;
  * @param minShardCost a threshold saves too little on a cheaper search to pay for its round trip
  * @param forcesFrames whether a search travels in a frame also on an idle node. From feature
  *     version 6 on, frames replace the waves.
+ * @param maxFrameDelay the longest wait of a search for its frame; with zero, each search is sent
+ *     alone
  */
 public record WaveSettings(
-    int minShardCount, long minShardDocumentCount, long minShardCost, boolean forcesFrames) {
+    int minShardCount,
+    long minShardDocumentCount,
+    long minShardCost,
+    boolean forcesFrames,
+    Duration maxFrameDelay) {
+  private static final Duration DEFAULT_FRAME_DELAY = Duration.ofMillis(8);
+
   public static final WaveSettings DEFAULT =
-      new WaveSettings(9, 4_000_000, 2_000, /* forcesFrames= */ false);
+      new WaveSettings(9, 4_000_000, 2_000, /* forcesFrames= */ false, DEFAULT_FRAME_DELAY);
 
   /**
    * Lets a small index take the path of a large one. That costs each search a round trip, so it is
    * only for tests, such as those of journal/fault-testing.md.
    */
-  public static final WaveSettings ALWAYS = new WaveSettings(2, 0, 0, /* forcesFrames= */ true);
+  public static final WaveSettings ALWAYS =
+      new WaveSettings(2, 0, 0, /* forcesFrames= */ true, DEFAULT_FRAME_DELAY);
+
+  public WaveSettings withMaxFrameDelay(Duration delay) {
+    return new WaveSettings(
+        minShardCount, minShardDocumentCount, minShardCost, forcesFrames, delay);
+  }
 }

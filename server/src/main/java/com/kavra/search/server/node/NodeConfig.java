@@ -107,7 +107,10 @@ public record NodeConfig(
                         "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval())),
             WriteSettings.createForNode(
                 Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors()),
-            reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
+            (reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)
+                .withMaxFrameDelay(
+                    reader.getDuration(
+                        "search.max_batching_delay", WaveSettings.DEFAULT.maxFrameDelay())));
     String logType = reader.getString("replication.log", "builtin");
     checkArgument(
         logType.equalsIgnoreCase("builtin"),

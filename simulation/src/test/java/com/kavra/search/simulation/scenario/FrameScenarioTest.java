@@ -153,6 +153,25 @@ final class FrameScenarioTest {
     assertThat(countingRoundCount).isEqualTo(1);
   }
 
+  /** After a few writes the guesses of this index count as probably wrong. */
+  @Test
+  void countingRoundsShareTheFramesOfQueries() {
+    startCluster(3, 6, 3, SimulationSettings.DEFAULT.withWaves(WaveSettings.ALWAYS));
+    SimulatedNode coordinator = cluster.getNodes().getFirst();
+    SearchService searches = coordinator.getClusterNode().getSearchService();
+    for (int i = 0; i < 40; i++) {
+      simulator.waitFor(workload.indexDocument(coordinator, "id-" + i));
+      assertScores(
+          simulator.waitFor(startScoredSearch(coordinator, 100)), /* expectedHitCount= */ i + 1);
+      if (i == 0) {
+        sentTypeNames.clear(); // The first search has no hint.
+      }
+    }
+
+    assertThat(searches.getStatistics().getExactRoundCount()).isGreaterThan(1);
+    assertThat(sentTypeNames.elementSet()).noneMatch(name -> name.startsWith("statistics.count"));
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("kavra.seed.count", 4));
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.ItemOutcome;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
@@ -22,11 +23,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * Gathers the concurrent reads of each index into {@link Frame}s. Thread-safe.
  *
  * <p>A read of an idle index is sent at once, and alone. Reads that arrive while the previous frame
- * or read is in flight wait for its end, and for at most {@link #MAX_TICK_NANOS} from its start. So
- * frames grow with the load and with the round trip. See journal/frames.md.
+ * or read is in flight wait for its end, and for at most {@link WaveSettings#maxFrameDelay} from
+ * its start. So frames grow with the load and with the round trip. See journal/frames.md.
  */
 public final class FrameBatcher<Q, R> {
-  private static final long MAX_TICK_NANOS = Duration.ofMillis(8).toNanos();
 
   /**
    * A frame costs a message for each shard, so those of a busy index are at least this far apart.
@@ -39,6 +39,7 @@ public final class FrameBatcher<Q, R> {
   private final SerialExecutor executor;
   private final MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type;
   private final boolean forcesFrames;
+  private final WaveSettings settings;
   private final Map<IndexId, IndexQueue> queues = new ConcurrentHashMap<>();
 
   /** One read that may become an item of a frame. Its methods are called in the read's scope. */
@@ -57,18 +58,16 @@ public final class FrameBatcher<Q, R> {
     CompletableFuture<T> continueRead(List<NodeReply<ItemOutcome<R>>> replies, long waitNanos);
   }
 
-  /**
-   * @param forcesFrames whether every read waits for a tick and travels in a frame, for tests
-   */
   public FrameBatcher(
       ReadDispatcher dispatcher,
       SerialExecutor executor,
       MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
-      boolean forcesFrames) {
+      WaveSettings settings) {
     this.dispatcher = dispatcher;
     this.executor = executor;
     this.type = type;
-    this.forcesFrames = forcesFrames;
+    this.settings = settings;
+    forcesFrames = settings.forcesFrames();
   }
 
   /**
@@ -86,8 +85,8 @@ public final class FrameBatcher<Q, R> {
   }
 
   /** Returns the shortest time between two frames of a busy index, unless they are full. */
-  public static long computeMinTickNanos(int shardCount) {
-    return Math.min(MAX_TICK_NANOS, MIN_TICK_NANOS_PER_SHARD * shardCount);
+  public static long computeMinTickNanos(WaveSettings settings, int shardCount) {
+    return Math.min(settings.maxFrameDelay().toNanos(), MIN_TICK_NANOS_PER_SHARD * shardCount);
   }
 
   /** Forgets the indices that have been deleted. */
@@ -148,7 +147,9 @@ public final class FrameBatcher<Q, R> {
         long remainingNanos =
             forcesFrames
                 ? FORCED_TICK_NANOS
-                : isLastInFlight ? lastSendNanos + MAX_TICK_NANOS - nowNanos : 0;
+                : isLastInFlight
+                    ? lastSendNanos + settings.maxFrameDelay().toNanos() - nowNanos
+                    : 0;
         if (remainingNanos <= 0 || members.size() == Frame.MAX_ITEM_COUNT) {
           action = sealBatch(nowNanos);
         } else if (members.size() == 1) {
@@ -170,7 +171,8 @@ public final class FrameBatcher<Q, R> {
           return;
         }
         long nowNanos = executor.getMonotonicNanos();
-        long remainingNanos = lastSendNanos + computeMinTickNanos(plan.routes().size()) - nowNanos;
+        long remainingNanos =
+            lastSendNanos + computeMinTickNanos(settings, plan.routes().size()) - nowNanos;
         action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
       }
       action.run();

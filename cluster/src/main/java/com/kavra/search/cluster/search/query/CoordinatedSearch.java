@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -212,32 +213,41 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
         usesHints && mayGuessStatistics()
             ? service.getHints().guessStatistics(index.id(), keys)
             : null;
+    Supplier<CompletableFuture<SearchStatistics>> countingRound =
+        () ->
+            statistics
+                .resolveKeys(scope, plan, keys, /* mayUseCache= */ repeatCount < MAX_REPEAT_COUNT)
+                .thenApply(
+                    values -> {
+                      if (usesHints) {
+                        service
+                            .getHints()
+                            .recordValues(
+                                index.id(),
+                                keys,
+                                values.values(),
+                                guess,
+                                /* isShared= */ plan.routes().size() > 1);
+                      }
+                      return values;
+                    });
+    SearchedIndex guessed =
+        guess == null ? null : createIndex(plan, indexSearch, guess, /* isGuessed= */ true);
+    // A wrong guess would double the cost of an expensive search.
+    boolean isGuessAllowed = guessed != null && !guessed.isExpensive();
+    boolean isOnlyIndex = resolvedIndices.size() == 1;
     // The only shard of a search scores with its own counts, whatever the guess.
-    if (guess != null
-        && ((resolvedIndices.size() == 1 && plan.routes().size() == 1)
-            || service.getHints().isLikelyRight(index.id(), guess))) {
-      SearchedIndex guessed = createIndex(plan, indexSearch, guess, /* isGuessed= */ true);
-      // A wrong guess would double the cost of an expensive search.
-      if (!guessed.isExpensive()) {
-        return completedFuture(guessed);
-      }
+    if (guessed != null
+        && isGuessAllowed
+        && ((isOnlyIndex && plan.routes().size() == 1)
+            || service.getHints().isLikelyRight(index.id(), guessed.statistics()))) {
+      return completedFuture(guessed);
     }
-    return statistics
-        .resolveKeys(scope, plan, keys, /* mayUseCache= */ repeatCount < MAX_REPEAT_COUNT)
-        .thenApply(
-            values -> {
-              if (usesHints) {
-                service
-                    .getHints()
-                    .recordValues(
-                        index.id(),
-                        keys,
-                        values.values(),
-                        guess,
-                        /* isShared= */ plan.routes().size() > 1);
-              }
-              return createCountedIndex(plan, indexSearch, values);
-            });
+    CompletableFuture<SearchStatistics> counted =
+        guessed != null && isGuessAllowed && isOnlyIndex
+            ? FramedCount.countStatistics(createContext(scope), guessed, countingRound)
+            : countingRound.get();
+    return counted.thenApply(values -> createCountedIndex(plan, indexSearch, values));
   }
 
   /** Gives all indices the sums of their statistics. */
@@ -302,16 +312,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   private CompletableFuture<SearchResponse> searchIndices(
       ReadScope scope, ClusterMap map, List<SearchedIndex> indices) {
-    SearchContext context =
-        new SearchContext(
-            service,
-            scope,
-            search,
-            nowMillis,
-            searchClass,
-            trace,
-            samplesValues,
-            /* hasOrdinaryPlans= */ pointInTime == null && target.findDistinctReplicas() == null);
+    SearchContext context = createContext(scope);
     QueryPhase query = new QueryPhase(context, indices);
     return query
         .searchPartitions()
@@ -321,6 +322,18 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
                     ? continueWithResults(context, map, query, indices, results)
                     : handleQueryFailure(context, map, indices, failure))
         .thenCompose(Function.identity());
+  }
+
+  private SearchContext createContext(ReadScope scope) {
+    return new SearchContext(
+        service,
+        scope,
+        search,
+        nowMillis,
+        searchClass,
+        trace,
+        samplesValues,
+        /* hasOrdinaryPlans= */ pointInTime == null && target.findDistinctReplicas() == null);
   }
 
   /** A script can reject a score, so a guess must not be the cause of a 400. */

@@ -41,7 +41,9 @@ record FramedQuery(SearchContext context, QueryPhase phase, SearchedIndex index,
     boolean areAllAnswered = true;
     for (NodeReply<ItemOutcome<QueryReply>> itemReply : replies) {
       NodeReply<QueryReply> reply = convertReply(itemReply);
-      context.trace().recordReply(reply);
+      if (!limits.isCountsOnly()) {
+        context.trace().recordReply(reply);
+      }
       results.add(new NodeResult(index, reply));
       replyBytes += reply.body().estimateMemoryBytes();
       areAllAnswered &= itemReply.body() instanceof ItemOutcome.Answered;

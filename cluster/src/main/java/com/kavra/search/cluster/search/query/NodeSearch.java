@@ -105,6 +105,18 @@ final class NodeSearch {
                     .thenApply(documents -> createReply(merged, documents)));
   }
 
+  /** Counts the statistics keys, and searches nothing. */
+  CompletableFuture<QueryReply> runCounts() {
+    return read.submitTaskForEachView(
+            SearchClass.SIMPLE,
+            viewIndex ->
+                hints.startCounts(
+                    getCompiledSearch().getStatisticsKeys(),
+                    read.getViews().get(viewIndex),
+                    /* isWholeIndex= */ false))
+        .thenApply(viewCounts -> QueryReply.createWithoutHits(read.getArrivalNanos(), viewCounts));
+  }
+
   /** Throws a 503 unless this is the execution whose snapshots a follow-up refers to. */
   void checkExecution(long executionId) {
     if (executionId != read.getArrivalNanos()) {

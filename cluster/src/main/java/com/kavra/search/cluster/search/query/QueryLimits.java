@@ -31,6 +31,8 @@ public record QueryLimits(
   static final QueryLimits NONE =
       new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
+  static final QueryLimits COUNTS_ONLY = NONE.withFetchMode(FetchMode.COUNTS_ONLY).withCounts();
+
   private static final FetchMode[] FETCH_MODES = FetchMode.values();
 
   /** Shares one number with the ordinal of the fetch mode. */
@@ -87,7 +89,13 @@ public record QueryLimits(
     /** No other result will be merged with this one, so the node knows the page. */
     PAGE,
     /** Every hit that may be on the page, to save the round trip of a fetch. */
-    CANDIDATES
+    CANDIDATES,
+    /** The node does not search, and returns only its counts. Needs feature version 6. */
+    COUNTS_ONLY
+  }
+
+  boolean isCountsOnly() {
+    return fetchMode == FetchMode.COUNTS_ONLY;
   }
 
   QueryLimits withFetchMode(FetchMode newFetchMode) {

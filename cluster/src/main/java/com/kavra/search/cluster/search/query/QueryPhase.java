@@ -155,7 +155,7 @@ final class QueryPhase {
             index.statistics().values(),
             context.searchClass(),
             costClass,
-            coversPlan && isWholeSearch
+            coversPlan && isWholeSearch && !limits.get().isCountsOnly()
                 ? sentLimits.get().withFetchMode(FetchMode.PAGE)
                 : sentLimits.get(),
             lease.toMillis(),
@@ -163,7 +163,7 @@ final class QueryPhase {
             compactSearch);
   }
 
-  private boolean mayUseFrame() {
+  boolean mayUseFrame() {
     return indices.size() == 1
         && context.searchClass() == SearchClass.SIMPLE
         && context.hasOrdinaryPlans()

@@ -63,10 +63,14 @@ public record QueryReply(
 
   /** Returns the reply that stands for an item of a frame until its result is known. */
   static QueryReply createPlaceholder(long executionId) {
+    return createWithoutHits(executionId, List.of());
+  }
+
+  static QueryReply createWithoutHits(long executionId, List<ShardCounts> counts) {
     QueryResult empty =
         new QueryResult(0, /* isHitCountExact= */ false, Float.NaN, List.of(), List.of());
     return new QueryReply(
-        executionId, new PartialResult(empty, null), List.of(), 0, List.of(), List.of());
+        executionId, new PartialResult(empty, null), List.of(), 0, List.of(), counts);
   }
 
   long estimateMemoryBytes() {

@@ -138,6 +138,6 @@ public record QueryRequest(
 
   /** See {@link SearchShape}. Needs the JSON. */
   public int computeShape() {
-    return SearchShape.computeShape(json, costClass, statistics.length);
+    return limits.isCountsOnly() ? 0 : SearchShape.computeShape(json, costClass, statistics.length);
   }
 }

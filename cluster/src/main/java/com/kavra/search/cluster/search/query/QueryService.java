@@ -59,10 +59,7 @@ public final class QueryService {
     compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
     batcher =
         new FrameBatcher<>(
-            dispatcher,
-            environment.executor(),
-            QueryMessages.FRAME,
-            environment.waves().forcesFrames());
+            dispatcher, environment.executor(), QueryMessages.FRAME, environment.waves());
     environment.mapSource().addListener(batcher::retainIndices);
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
@@ -234,6 +231,9 @@ public final class QueryService {
 
     @Override
     public CompletableFuture<QueryReply> executeRead(ActiveRead read, QueryRequest request) {
+      if (request.limits().isCountsOnly()) {
+        return new NodeSearch(environment.searcher(), hints, read, request).runCounts();
+      }
       if (recordsSearches) {
         replay.recordSearch(read, request);
       }

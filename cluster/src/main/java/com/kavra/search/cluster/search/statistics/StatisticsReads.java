@@ -104,6 +104,10 @@ final class StatisticsReads {
             });
   }
 
+  void recordCountRound() {
+    countRoundCount.increment();
+  }
+
   /** Returns how often the keys of a search were counted outside a point in time. */
   long getCountRoundCount() {
     return countRoundCount.sum();

@@ -194,6 +194,11 @@ public final class StatisticsService {
         : pointInTime.documentCount();
   }
 
+  /** Records an extra round that has travelled in a frame. */
+  public void recordCountingRound() {
+    reads.recordCountRound();
+  }
+
   /** Returns how many searches have needed the extra round. */
   public long getExactRoundCount() {
     return reads.getCountRoundCount();
