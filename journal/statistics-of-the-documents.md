@@ -26,7 +26,7 @@ most 0.4%, a weight by about 1.1%, and a term's score by under 2% (`CountRoundin
 The cache never decides a value. It is valid for one map version and one count of text changes for each shard, and a search that reads
 another state runs again. It is unused for 250 ms after a change of text, so under steady writes [no search runs twice](bug-searches-refused-after-counting.md).
 
-The code of versions remains for clusters that are not finalized, whose older nodes need it.
+Release 0.6.0 deleted the code of versions, and replaced the scans by [live counts](live-counts.md) and most counting rounds by [guesses](guessed-statistics.md).
 
 ## Cost
 

@@ -124,6 +124,9 @@ page is this shard's with probability 1/48. Drawing those ranks decides whether 
 are fetched. One update is applied for every eight searches, as on a replica that takes 6,250 updates and 50,000
 sub-requests a second. `bench engine` is the same benchmark for a shard that holds the whole index.
 
+Each search also counts its terms, as a shard does to verify a guess. `bench counts` times only that, on the same directory: from a cold start, during the transfer
+of one partition, and after its fence. Its time for an update includes the background scans of the transfer.
+
 `bench merge` takes `--dir`, `--listings`, `--shards` and `--description-percent` too. It times how the shard opens, merges to one segment
 after a flush, and checkpoints. The first merge learns the topics again, as after a load or a restart.
 

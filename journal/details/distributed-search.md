@@ -120,8 +120,11 @@ BM25 uses term statistics of the whole index, counted over live documents, so a 
 on the shard that holds a document nor on the replica that answers. Equal scores are ordered by a hash
 of `_id`.
 
-A scored search counts its terms in an extra round (`ExactStatistics`), and `CountRounding` rounds the counts of large fields.
-A coordinator caches counts for the text change counts and the map version that its last search saw. Every reply carries the
+Each replica keeps the [live counts](../live-counts.md) of searched terms, and `CountRounding` rounds the sums of large fields. From feature version 6 a coordinator
+[guesses](../guessed-statistics.md) those sums, and verifies them with the counts in the replies.
+
+Otherwise a scored search counts its terms in an extra round (`ExactStatistics`): below that version, in a point in time, in the expensive class, and where guesses are mostly wrong.
+A coordinator caches counts for the text change counts and the map version that its last such search saw. Every reply carries the
 shards' change counts, so a search that used the cache and read another state runs again. So the cache is unused for 250 ms after a change. Updates of numbers, dates and booleans keep the cache.
 [The journal](../statistics-of-the-documents.md) has the reasons and the cost.
 

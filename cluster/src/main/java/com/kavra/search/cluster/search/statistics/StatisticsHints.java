@@ -48,11 +48,20 @@ public final class StatisticsHints {
   /** Totals that differ by more than one part in this many are those of other documents. */
   private static final int INVERSE_TOTAL_TOLERANCE = 64;
 
+  /**
+   * After this many served guesses a node has the hints that it lacked at its start. From then on
+   * {@link HintExchange} keeps them current, and a served guess is not worth its cache misses.
+   */
+  static final int MAX_LEARNED_GUESS_COUNT = 3_000_000;
+
   private final SnapshotSearcher searcher;
   private final HintTable hints;
   private final LongSupplier nanoClock;
   private final LongLongBiConsumer publisher;
   private final Map<IndexId, GuessOutcomes> outcomesByIndex = new ConcurrentHashMap<>();
+
+  /** Not synchronized, since a lost increment only extends the learning. */
+  private int learnedGuessCount;
 
   /**
    * Creates empty hints. {@code publisher} gets the key hash and value of each one worth sharing.
@@ -162,6 +171,12 @@ public final class StatisticsHints {
    */
   public void recordServedValues(
       IndexId indexId, List<StatisticsKey> keys, long[] values, boolean isGuess) {
+    if (isGuess) {
+      if (learnedGuessCount >= MAX_LEARNED_GUESS_COUNT) {
+        return;
+      }
+      learnedGuessCount++;
+    }
     long nowTicks = getNowTicks();
     long[] ownHints = new long[values.length];
     for (int i = 0; i < values.length; i++) {

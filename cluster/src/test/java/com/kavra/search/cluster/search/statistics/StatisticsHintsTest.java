@@ -80,6 +80,19 @@ final class StatisticsHintsTest {
   }
 
   @Test
+  void warmNodeLearnsFromServedCorrectionsAndNotFromGuesses() {
+    for (int i = 0; i < StatisticsHints.MAX_LEARNED_GUESS_COUNT; i++) {
+      hints.recordServedValues(INDEX_ID, List.of(), new long[0], /* isGuess= */ true);
+    }
+
+    hints.recordServedValues(INDEX_ID, listKeys("oak"), listValues(50), /* isGuess= */ false);
+    hints.recordServedValues(INDEX_ID, listKeys("pine"), listValues(7), /* isGuess= */ true);
+
+    assertThat(guessFrequency("oak")).isEqualTo(50);
+    assertThat(guessFrequency("pine")).isEqualTo(1);
+  }
+
+  @Test
   void servedStatisticsOfSeveralIndicesAreIgnored() {
     countTerm("oak", 50);
 
