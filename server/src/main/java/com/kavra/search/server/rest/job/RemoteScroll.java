@@ -85,8 +85,16 @@ final class RemoteScroll implements RemoteSource {
         "/%s/_mapping?filter_path=*.mappings._source"
             .formatted(UrlEscapers.urlPathSegmentEscaper().escape(indexExpression));
     return fetchResponse(connection.createRequest("GET", path, null), /* isRepeatable= */ true)
-        .thenAccept(
-            response -> {
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                // A proxy may forward only searches. The search reports a host that is unreachable.
+                KavraException error = KavraException.from(failure);
+                if (error.getType() == ErrorType.BUSY) {
+                  throw error;
+                }
+                return null;
+              }
               if (TRANSIENT_STATUSES.contains(response.status())) {
                 throw createStatusError(response.status(), response.body());
               }
@@ -94,6 +102,7 @@ final class RemoteScroll implements RemoteSource {
               if (response.status() == 200) {
                 RemoteMappings.checkSourceFilters(response.body(), request, connection);
               }
+              return null;
             });
   }
 

@@ -60,6 +60,7 @@ final class RemoteScrollTest {
   private final Queue<String> authorizations = new ConcurrentLinkedQueue<>();
   private final MemoryBudget budget = new MemoryBudget(16 << 20);
   private final Map<String, Object> connectionFields = new HashMap<>();
+  private volatile int mappingStatus = 403;
   private HttpServer server;
   private RemoteScroll scroll;
 
@@ -115,6 +116,16 @@ final class RemoteScrollTest {
     } else {
       assertThat(lastPage.join()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 403, 501, NO_RESPONSE})
+  void unreadableMappingDoesNotPreventTheJob(int status) {
+    mappingStatus = status;
+    addPage("1", HIT);
+    startSearch(UNTHROTTLED).join();
+
+    assertThat(scroll.checkSourceFilters()).succeedsWithin(Duration.ofSeconds(10));
   }
 
   /** The remote cluster has three matches, and advances past the second while it answers 429. */
@@ -357,9 +368,10 @@ final class RemoteScrollTest {
 
   private void answerRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
-      // The user may not read the mapping, which must not prevent the job.
       if (exchange.getRequestURI().getPath().endsWith("/_mapping")) {
-        exchange.sendResponseHeaders(403, -1);
+        if (mappingStatus != NO_RESPONSE) {
+          exchange.sendResponseHeaders(mappingStatus, -1);
+        }
         return;
       }
       requests.add(
