@@ -4,13 +4,14 @@ import com.kavra.search.engine.column.SortedPrefix;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.rank.ColumnOrder;
 import com.kavra.search.engine.search.sort.HitCollector;
+import com.kavra.search.engine.search.terms.SegmentTerm;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the documents of one clause for an order that a column leads. For each lead it takes the
- * cheapest of: the {@link SortedPrefix} of the lead, that of the whole leaf, and a list of all
- * matches. Costs are in candidates. Not thread-safe.
+ * cheapest of: the {@link SortedPrefix} of the lead, that of a keyword filter or of the whole leaf,
+ * and a list of all matches. Costs are in candidates. Not thread-safe.
  */
 final class ColumnScan {
   /** Fewer candidates are listed in about the time that a prefix takes to open. */
@@ -22,12 +23,15 @@ final class ColumnScan {
   /** A walk evaluates about this many documents for each hit, since filters reject some. */
   private static final int CANDIDATES_PER_HIT = 2;
 
-  /** The cost of a document of the leaf's prefix, whose row must be read. */
-  private static final int LEAF_WALK_COST = 4;
+  /** The cost of a document that is not known to have a lead, so that its row must be read. */
+  private static final int ROW_COST = 4;
 
   // The general executor walks the column's value index, and probes the terms.
   private static final int GENERAL_FIXED_COST = 3000;
   private static final float GENERAL_PROBE_COST = 0.3f;
+
+  /** About the cost of finding a keyword's prefix, and applying the latest updates to it. */
+  private static final int MIN_KEYWORD_WALK_SAVING = 300;
 
   private static final int FIRST_LIST_SIZE = 64;
 
@@ -39,8 +43,10 @@ final class ColumnScan {
   /** Null if no document of the leaf has a value. */
   private final @Nullable ColumnOrder order;
 
-  /** Whether a walk of the leaf's prefix has found the hits of every lead. */
+  /** Whether the walk of a prefix that is not a lead's has found the hits of every lead. */
   private boolean isComplete;
+
+  private boolean hasTriedKeyword;
 
   ColumnScan(LeafClause clause, @Nullable ColumnOrder order, HitBatch batch) {
     this.clause = clause;
@@ -75,8 +81,13 @@ final class ColumnScan {
     float listCost =
         scan == null ? (float) size : scan.estimateNanos() / PositionScan.CANDIDATE_NANOS;
     float hitCandidateCount = (float) (CANDIDATES_PER_HIT * collector.getLimit());
-    if (listCost >= MIN_PREFIXED_COUNT
-        && tryWalkPrefixes(rank, hitCandidateCount * (float) size / matchCount, listCost)) {
+    float expectedCount = hitCandidateCount * (float) size / matchCount;
+    if (Math.min(listCost, expectedCount) >= MIN_KEYWORD_WALK_SAVING
+        && tryWalkKeywordPrefix(
+            hitCandidateCount / matchCount, Math.min(listCost, expectedCount))) {
+      return true;
+    }
+    if (listCost >= MIN_PREFIXED_COUNT && tryWalkPrefixes(rank, expectedCount, listCost)) {
       return true;
     }
     // The leads that follow would probably have to be listed too.
@@ -109,8 +120,8 @@ final class ColumnScan {
     }
     SortedPrefix.Cursor cursor = clause.findPrefix(rank, order, /* spentCount= */ 0, context);
     if (cursor == null) {
-      int walkedCount = tryWalkLeafPrefix((int) listCost / LEAF_WALK_COST);
-      int spentCount = walkedCount >= 0 ? walkedCount * LEAF_WALK_COST : (int) listCost;
+      int walkedCount = tryWalkLeafPrefix((int) listCost / ROW_COST);
+      int spentCount = walkedCount >= 0 ? walkedCount * ROW_COST : (int) listCost;
       // A prefix seldom helps a search that starts in the middle of the order.
       cursor =
           order.startsAtExtreme(collector)
@@ -127,6 +138,40 @@ final class ColumnScan {
     int conditions = clause.clause.minimumCount() == 1 ? CandidateBatch.CLAUSE_CONDITION : 0;
     return walkCount <= (float) maxCount
         && tryWalk(cursor, order, (int) walkCount, (int) listCost, conditions);
+  }
+
+  /**
+   * Returns whether the prefix of the rarest keyword had all competitive documents of the clause.
+   *
+   * @param expectedShare the share of the keyword's documents to walk until the page is full
+   * @param maxCost the cost of the best other way
+   */
+  private boolean tryWalkKeywordPrefix(float expectedShare, float maxCost) {
+    SegmentTerm keyword = order == null || hasTriedKeyword ? null : batch.leaf.findRarestKeyword();
+    if (order == null || keyword == null) {
+      return false;
+    }
+    float expectedCount = expectedShare * (float) keyword.getDocumentCount();
+    if (expectedCount * ROW_COST > maxCost * (float) clause.getLeadCount()) {
+      return false;
+    }
+    hasTriedKeyword = true;
+    SortedPrefix.Cursor cursor =
+        keyword.findSortedPrefix(
+            order.column(), order.sort().isDescending(), maxCost * PositionScan.CANDIDATE_NANOS);
+    if (cursor == null) {
+      return false;
+    }
+    cursor.skipBelow(order.getFirstKey(collector));
+    int firstSize = (int) Math.min(expectedCount, SHORT_WALK_SIZE / 2f);
+    isComplete =
+        tryWalk(
+            cursor,
+            order,
+            firstSize,
+            (int) (2 * expectedCount + maxCost / ROW_COST),
+            /* conditions= */ 0);
+    return isComplete;
   }
 
   /**

@@ -210,15 +210,13 @@ final class LeafClause {
 
   private boolean tryFindTerms(FieldTerms terms, LeafContext context) {
     for (int term = 0; term < termIds.length; term++) {
-      termIds[term] = field.findTermId(clause.terms()[term]);
+      termIds[term] = field.findTermId(clause.terms()[term].text());
     }
     for (int term = 0; term < termIds.length; term++) {
       if (termIds[term] >= 0) {
         documentCounts[term] = field.estimateDocumentCount(termIds[term]);
       } else if (termIds[term] == TokenRows.NO_TERM) {
-        RareTerm rare =
-            new RareTerm.Key(clause.field(), clause.terms()[term])
-                .findTerm(terms, field.getRows(), context);
+        RareTerm rare = RareTerm.findTerm(clause.terms()[term], terms, field.getRows(), context);
         if (rare == null) {
           return false;
         }

@@ -4,13 +4,11 @@ import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermPostings;
-import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded postings of a term that the rows omit. Immutable. */
@@ -22,42 +20,36 @@ final class RareTerm implements LeafValue {
 
   private final Lead lead;
 
-  /** The cache key of a term that recurs in searches of a segment. */
-  record Key(FieldKey field, BytesRef term) implements CacheKey<RareTerm> {
-    @Override
-    public long getMemoryBytes() {
-      return term.length;
-    }
-
-    /**
-     * Returns the term in the leaf of {@code context}, or null if its postings are too long to
-     * decode for one search.
-     *
-     * @param terms the field in that leaf, which has {@code rows}
-     */
-    @Nullable RareTerm findTerm(FieldTerms terms, TokenRows rows, LeafContext context) {
-      boolean isCacheable = terms instanceof StoredField;
-      RareTerm cached = isCacheable ? context.findOptionalValue(this) : null;
-      if (cached != null) {
-        return cached;
-      }
-      TermPostings postings = terms.findPostings(term);
-      RareTerm decoded = decodePostings(postings);
-      if (decoded == null || !isCacheable || !context.isRecurring(this)) {
-        return decoded;
-      }
-      RareTerm indexed =
-          new RareTerm(
-              decoded.occurrences,
-              HeapLeadBuilder.buildRareLead(decoded, postings.getDocuments(), rows));
-      context.putOptionalValue(this, indexed);
-      return indexed;
-    }
-  }
-
   private RareTerm(long[] occurrences, Lead lead) {
     this.occurrences = occurrences;
     this.lead = lead;
+  }
+
+  /**
+   * Returns a term of the leaf of {@code context}, or null if its postings are too long to decode
+   * for one search. A term that recurs in searches of a segment gets an indexed lead, and is
+   * cached.
+   *
+   * @param terms the field in that leaf, which has {@code rows}
+   */
+  static @Nullable RareTerm findTerm(
+      TermKey key, FieldTerms terms, TokenRows rows, LeafContext context) {
+    boolean isCacheable = terms instanceof StoredField;
+    RareTerm cached = isCacheable ? context.findOptionalValue(key) : null;
+    if (cached != null) {
+      return cached;
+    }
+    TermPostings postings = terms.findPostings(key.text());
+    RareTerm decoded = decodePostings(postings);
+    if (decoded == null || !isCacheable || !context.isRecurring(key)) {
+      return decoded;
+    }
+    RareTerm indexed =
+        new RareTerm(
+            decoded.occurrences,
+            HeapLeadBuilder.buildRareLead(decoded, postings.getDocuments(), rows));
+    context.putOptionalValue(key, indexed);
+    return indexed;
   }
 
   private static @Nullable RareTerm decodePostings(TermPostings postings) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record TextClause(
-    FieldKey field, BytesRef[] terms, int[] weightIndexes, int[] positions, int minimumCount) {
+    FieldKey field, TermKey[] terms, int[] weightIndexes, int[] positions, int minimumCount) {
 
   /** The work for a clause of any word grows with the square of the number of terms. */
   static final int MAX_TERM_COUNT = 16;
@@ -127,9 +127,15 @@ record TextClause(
       }
     }
     FieldMapping field = mapping.findField(fieldName);
-    return field != null && field.type() == FieldType.TEXT
-        ? new TextClause(new FieldKey(fieldName), terms, weightIndexes, positions, minimumCount)
-        : null;
+    if (field == null || field.type() != FieldType.TEXT) {
+      return null;
+    }
+    FieldKey fieldKey = new FieldKey(fieldName);
+    TermKey[] keys = new TermKey[terms.length];
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = new TermKey(fieldKey, terms[i]);
+    }
+    return new TextClause(fieldKey, keys, weightIndexes, positions, minimumCount);
   }
 
   private static @Nullable PostingsKey findKey(QueryPlan plan) {
