@@ -43,6 +43,9 @@ public final class PageCache {
   /** Above the share of free memory at which the kernel starts to evict. */
   private static final double MIN_FREE_SHARE = 0.08;
 
+  /** The share of the memory that the kernel, the JVM beside its heap, and the logs take. */
+  private static final double OVERHEAD_SHARE = 0.06;
+
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
@@ -57,6 +60,13 @@ public final class PageCache {
   /** Returns the memory of this machine or container, without this process's heap. */
   public static long estimateCapacityBytes() {
     return SYSTEM.getTotalMemorySize() - Runtime.getRuntime().maxMemory();
+  }
+
+  /** Returns the part of {@link #estimateCapacityBytes} that mapped files can keep. */
+  public static long estimateMappedCapacityBytes() {
+    long totalBytes = SYSTEM.getTotalMemorySize();
+    return Math.max(
+        totalBytes / 8, estimateCapacityBytes() - (long) (OVERHEAD_SHARE * (double) totalBytes));
   }
 
   /** Returns whether {@code position} ends an interval of a file that is worth releasing. */

@@ -31,6 +31,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -206,13 +207,15 @@ public final class Segment implements LeafContent, IdHashIndex {
     }
   }
 
-  /** Reads all files into memory and maps their pages. Returns false if they do not fit. Blocks. */
-  public boolean tryLoadPages() throws IOException {
-    workingDirectory.loadFiles(
-        files, fileName -> !isSourceFile(fileName), PageCache::isMemoryScarce);
-    workingDirectory.loadFiles(files, Segment::isSourceFile, PageCache::isMemoryScarce);
+  /**
+   * Reads all files into memory and maps their pages. Returns false if it {@code shouldStop}.
+   * Blocks.
+   */
+  public boolean tryLoadPages(BooleanSupplier shouldStop) throws IOException {
+    workingDirectory.loadFiles(files, fileName -> !isSourceFile(fileName), shouldStop);
+    workingDirectory.loadFiles(files, Segment::isSourceFile, shouldStop);
     prefaultPages();
-    return !PageCache.isMemoryScarce();
+    return !shouldStop.getAsBoolean();
   }
 
   /** Returns the size of each file by its identity, which hard links to one file share. */

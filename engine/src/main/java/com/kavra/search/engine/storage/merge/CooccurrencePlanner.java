@@ -9,6 +9,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.SegmentFileTotals.Sizes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +17,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fits the co-occurrence files of an engine into the node's disk space and heap. The files of all
- * engines together get most of the space that would be free without them, and each segment gets the
- * same share of its full size: its <em>target</em>. Confined to the writer thread. See
- * journal/cooccurrence-budget.md.
+ * Fits the co-occurrence files of an engine into the node's disk space, page cache and heap. The
+ * files of all engines together get most of the space that would be free without them, and each
+ * segment gets the same share of its full size: its <em>target</em>. Confined to the writer thread.
+ * See journal/cooccurrence-budget.md.
  */
 final class CooccurrencePlanner {
   /**
@@ -53,9 +54,7 @@ final class CooccurrencePlanner {
   private final MergeBudget budget;
 
   /** This engine's part of the node's totals. */
-  private long usedBytes;
-
-  private long fullBytes;
+  private Sizes sizes = Sizes.ZERO;
 
   /** The time of the first sample of the current excess over the targets, if there is one. */
   private @Nullable Long excessStartNanos;
@@ -76,29 +75,30 @@ final class CooccurrencePlanner {
 
   /** Counts the current segments in the node's totals. */
   void updateTotals() {
-    long newUsedBytes = 0;
-    long newFullBytes = 0;
+    Sizes newSizes = Sizes.ZERO;
     for (OpenLeaf leaf : leaves.getLeaves()) {
       if (leaf.getContent() instanceof Segment segment) {
-        newUsedBytes += segment.getCooccurrenceBytes();
-        newFullBytes += estimateFullBytes(leaf);
+        Sizes segmentSizes =
+            new Sizes(
+                segment.getSearchedFileBytes() - segment.getCooccurrenceBytes(),
+                segment.getDiskBytes() - segment.getSearchedFileBytes(),
+                segment.getCooccurrenceBytes(),
+                estimateFullBytes(leaf));
+        newSizes = newSizes.add(segmentSizes, 1);
       }
     }
-    if (newUsedBytes != usedBytes || newFullBytes != fullBytes) {
-      budget.addCooccurrenceBytes(newUsedBytes - usedBytes, newFullBytes - fullBytes);
-      usedBytes = newUsedBytes;
-      fullBytes = newFullBytes;
-    }
+    budget.getFileTotals().replaceSizes(sizes, newSizes);
+    sizes = newSizes;
   }
 
   /** Returns the size of the files of this engine. */
   long getUsedBytes() {
-    return usedBytes;
+    return sizes.cooccurrenceBytes();
   }
 
   /** Returns whether any segment has files or could have some, which the free space decides. */
   boolean dependsOnFreeSpace() {
-    return usedBytes + fullBytes > 0;
+    return sizes.fullCooccurrenceBytes() > 0;
   }
 
   /** Called periodically. */
@@ -225,8 +225,8 @@ final class CooccurrencePlanner {
   }
 
   private long computeTargetBytes(long ownFullBytes, FreeDisk space) {
-    double share = budget.computeCooccurrenceShare(ownFullBytes, space);
-    return (long) ((double) ownFullBytes * Math.min(1, requestNanos == null ? share : share / 2));
+    double share = budget.computeCooccurrenceShare(ownFullBytes, space, requestNanos != null);
+    return (long) ((double) ownFullBytes * share);
   }
 
   /** Returns the most bytes that are worth writing for the segment of {@code leaf}. */

@@ -83,7 +83,7 @@ final class FreeDiskMonitor {
 
   private long getReclaimableBytes() {
     return getFreeDisk().usableBytes()
-        + context.memory().getMergeBudget().getUsedCooccurrenceBytes();
+        + context.memory().getMergeBudget().getFileTotals().getSizes().cooccurrenceBytes();
   }
 
   long getMeasuredBytes() {

@@ -54,10 +54,16 @@ public final class SegmentPreloader {
     }
   }
 
+  /** Memory is also scarce if the page cache is full of pages that no segment needs. */
+  private boolean shouldStop() {
+    return PageCache.isMemoryScarce()
+        && !context.memory().getMergeBudget().getFileTotals().fitPageCache();
+  }
+
   private void loadAndRelease(List<OpenLeaf> dueLeaves) {
     try {
       for (OpenLeaf leaf : dueLeaves) {
-        if (!PageCache.isMemoryScarce() && ((Segment) leaf.getContent()).tryLoadPages()) {
+        if (!shouldStop() && ((Segment) leaf.getContent()).tryLoadPages(this::shouldStop)) {
           loadedLeaves.add(leaf);
         }
       }

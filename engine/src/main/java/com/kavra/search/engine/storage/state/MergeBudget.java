@@ -1,6 +1,7 @@
 package com.kavra.search.engine.storage.state;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.scheduler.PageCache;
 import com.kavra.search.scheduler.memory.HeapAccount;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -81,8 +82,8 @@ public final class MergeBudget {
   private final AtomicLong reclaimingBytes = new AtomicLong();
   private final AtomicLong diskSpaceRequestCount = new AtomicLong();
 
-  private final AtomicLong usedCooccurrenceBytes = new AtomicLong();
-  private final AtomicLong fullCooccurrenceBytes = new AtomicLong();
+  private final SegmentFileTotals fileTotals =
+      new SegmentFileTotals(PageCache.estimateMappedCapacityBytes());
 
   private volatile LongSupplier incomingBytesSupplier = () -> 0;
 
@@ -157,24 +158,29 @@ public final class MergeBudget {
     return reserved.heapBytes <= heapLimitSupplier.getAsLong() / SMALL_MERGE_DIVISOR;
   }
 
-  /** Adds to the size that the node's co-occurrence files have, and would have with no limit. */
-  public void addCooccurrenceBytes(long usedBytes, long fullBytes) {
-    usedCooccurrenceBytes.addAndGet(usedBytes);
-    fullCooccurrenceBytes.addAndGet(fullBytes);
+  public SegmentFileTotals getFileTotals() {
+    return fileTotals;
   }
 
   /**
    * Returns the share of their full size, at least {@code minFullBytes}, that the node's
-   * co-occurrence files may have. It exceeds 1 on a large disk.
+   * co-occurrence files may have on the disk and in the page cache.
+   *
+   * @param isSpaceRequested whether a move waits for disk space, of which they then get half
    */
-  public double computeCooccurrenceShare(long minFullBytes, FreeDisk disk) {
-    long limitBytes =
+  public double computeCooccurrenceShare(
+      long minFullBytes, FreeDisk disk, boolean isSpaceRequested) {
+    SegmentFileTotals.Sizes sizes = fileTotals.getSizes();
+    long diskBytes =
         computeAvailableDiskBytes(
-            disk.addBytes(usedCooccurrenceBytes.get()),
+            disk.addBytes(sizes.cooccurrenceBytes()),
             /* reservedBytes= */ 0,
             COOCCURRENCE_HEADROOM_DIVISOR);
-    long fullBytes = Math.max(minFullBytes, fullCooccurrenceBytes.get());
-    return (double) limitBytes / (double) Math.max(1, fullBytes);
+    long limitBytes =
+        Math.min(
+            isSpaceRequested ? diskBytes / 2 : diskBytes, fileTotals.computeCooccurrenceLimit());
+    long fullBytes = Math.max(minFullBytes, sizes.fullCooccurrenceBytes());
+    return limitBytes >= fullBytes ? 1 : (double) limitBytes / (double) fullBytes;
   }
 
   /** Returns what one more merge may take. It never makes the node refuse writes. */
@@ -188,10 +194,6 @@ public final class MergeBudget {
   /** Returns the disk space that the rewrite of a segment with many dead documents may take. */
   public long getRewriteBytes(FreeDisk disk) {
     return computeAvailableDiskBytes(disk, reserved.diskBytes, REWRITE_HEADROOM_DIVISOR);
-  }
-
-  public long getUsedCooccurrenceBytes() {
-    return usedCooccurrenceBytes.get();
   }
 
   private static long computeAvailableDiskBytes(
