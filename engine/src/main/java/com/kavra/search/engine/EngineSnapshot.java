@@ -154,4 +154,9 @@ public interface EngineSnapshot {
       this(identity, memoryBytes, diskBytes, /* isBufferChunk= */ false);
     }
   }
+
+  /** Returns whether the node's reads of sources wait for its disk. */
+  default boolean hasSourceReadBacklog() {
+    return false;
+  }
 }

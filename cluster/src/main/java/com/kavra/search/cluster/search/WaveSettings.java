@@ -21,7 +21,7 @@ public record WaveSettings(
     long minShardCost,
     boolean forcesFrames,
     Duration maxFrameDelay) {
-  private static final Duration DEFAULT_FRAME_DELAY = Duration.ofMillis(8);
+  private static final Duration DEFAULT_FRAME_DELAY = Duration.ofMillis(20);
 
   public static final WaveSettings DEFAULT =
       new WaveSettings(9, 4_000_000, 2_000, /* forcesFrames= */ false, DEFAULT_FRAME_DELAY);

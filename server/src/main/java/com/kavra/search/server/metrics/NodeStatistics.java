@@ -60,6 +60,8 @@ record NodeStatistics(
           long frameItems,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
           long followUps,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long deferredItems,
       int openSubRequests,
       long exactStatisticsRounds,
       long statisticsVersions,

@@ -168,6 +168,10 @@ final class PrometheusRenderer {
             "follow_ups",
             "Messages to the snapshots of an earlier reply",
             reads -> reads.followUps())
+        .addCounter(
+            "deferred_items",
+            "Follow-ups for a slow search of a frame",
+            reads -> reads.deferredItems())
         .addGauge(
             "open_sub_requests", "Sub-requests being served", reads -> reads.openSubRequests());
     new Family<>("kavra_statistics_", Map.of(Labels.EMPTY, search))

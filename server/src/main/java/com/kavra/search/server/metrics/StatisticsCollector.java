@@ -122,6 +122,7 @@ public record StatisticsCollector(
         fanOut.frames().sum(),
         fanOut.frameItems().sum(),
         fanOut.followUps().sum(),
+        fanOut.deferredItems().sum(),
         searches.getOpenReadCount(),
         searches.getStatistics().getExactRoundCount(),
         /* statisticsVersions= */ 0,

@@ -167,7 +167,8 @@ final class FanOut<Q, R> {
     Map<PeerState, List<PendingPartitions>> pendingSetsByPeer = new LinkedHashMap<>();
     for (PendingPartitions pendingSet : pendingSets) {
       boolean isRequired = pendingSet.needsRequest();
-      if (!isRequired && !pendingSet.isBlocked() && !pendingSet.tryBeginStragglerHedge()) {
+      boolean isOptional = !isRequired && !pendingSet.isBlocked();
+      if (isOptional && !pendingSet.tryBeginStragglerHedge()) {
         continue;
       }
       PeerState peer =
@@ -176,6 +177,9 @@ final class FanOut<Q, R> {
               : dispatcher
                   .getSelector()
                   .selectPeer(pendingSet, getAffinityKey(), pendingSetsByPeer, map, nowNanos);
+      if (isOptional && peer != null && peer.getWeight().isSlow()) {
+        continue; // The hedge would only add to the load of a second slow node.
+      }
       if (peer != null && (!peer.isOverloaded(nowNanos) || tryTolerateQueueing(pendingSet))) {
         if (pendingSetsByPeer.containsKey(peer)
             || hasHostCapacity(peer, pendingSetsByPeer.keySet(), map)) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
  * @param frames the fan-outs that several searches have shared
  * @param frameItems the searches in those frames
  * @param followUps messages to the snapshots of an earlier reply, such as fetches
+ * @param deferredItems the follow-ups that ask for an item which the reply to its frame lacked
  */
 public record FanOutMetrics(
     LongAdder subRequests,
@@ -19,9 +20,11 @@ public record FanOutMetrics(
     LongAdder redirects,
     LongAdder frames,
     LongAdder frameItems,
-    LongAdder followUps) {
+    LongAdder followUps,
+    LongAdder deferredItems) {
   FanOutMetrics() {
     this(
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.fanout;
 
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.Frame;
@@ -23,8 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Gathers the concurrent reads of each index into {@link Frame}s. Thread-safe.
  *
  * <p>A read of an idle index is sent at once, and alone. Reads that arrive while the previous frame
- * or read is in flight wait for its end, and for at most {@link WaveSettings#maxFrameDelay} from
- * its start. So frames grow with the load and with the round trip. See journal/frames.md.
+ * or read is in flight wait for its end, and for at most a tick from its start. So frames grow with
+ * the load and with the round trip. See journal/frames.md.
  */
 public final class FrameBatcher<Q, R> {
 
@@ -32,6 +33,15 @@ public final class FrameBatcher<Q, R> {
    * A frame costs a message for each shard, so those of a busy index are at least this far apart.
    */
   private static final long MIN_TICK_NANOS_PER_SHARD = 300_000;
+
+  /** The tick while rounds are fast. */
+  private static final long USUAL_TICK_NANOS = Duration.ofMillis(8).toNanos();
+
+  /** Slow rounds get a longer tick, since slow machines spend most of their time on packets. */
+  private static final int TICKS_PER_SLOW_ROUND = 4;
+
+  /** One round moves the estimate of the median by this fraction of itself. */
+  private static final int ROUND_STEP_DIVISOR = 16;
 
   private static final long FORCED_TICK_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -86,7 +96,10 @@ public final class FrameBatcher<Q, R> {
 
   /** Returns the shortest time between two frames of a busy index, unless they are full. */
   public static long computeMinTickNanos(WaveSettings settings, int shardCount) {
-    return Math.min(settings.maxFrameDelay().toNanos(), MIN_TICK_NANOS_PER_SHARD * shardCount);
+    return Longs.min(
+        settings.maxFrameDelay().toNanos(),
+        USUAL_TICK_NANOS,
+        MIN_TICK_NANOS_PER_SHARD * shardCount);
   }
 
   /** Forgets the indices that have been deleted. */
@@ -130,6 +143,10 @@ public final class FrameBatcher<Q, R> {
     @GuardedBy("this")
     private boolean isLastInFlight;
 
+    /** The median duration of a batch, within the range that affects the tick. */
+    @GuardedBy("this")
+    private long roundNanos = USUAL_TICK_NANOS * TICKS_PER_SLOW_ROUND;
+
     @SuppressWarnings({"NullAway.Init"}) // The plan is set with the first member.
     IndexQueue() {}
 
@@ -147,9 +164,7 @@ public final class FrameBatcher<Q, R> {
         long remainingNanos =
             forcesFrames
                 ? FORCED_TICK_NANOS
-                : isLastInFlight
-                    ? lastSendNanos + settings.maxFrameDelay().toNanos() - nowNanos
-                    : 0;
+                : isLastInFlight ? lastSendNanos + computeTickNanos() - nowNanos : 0;
         if (remainingNanos <= 0 || members.size() == Frame.MAX_ITEM_COUNT) {
           action = sealBatch(nowNanos);
         } else if (members.size() == 1) {
@@ -160,9 +175,23 @@ public final class FrameBatcher<Q, R> {
       action.run();
     }
 
-    private void recordBatchEnd(long endedNumber) {
+    @GuardedBy("this")
+    private long computeTickNanos() {
+      return Math.min(settings.maxFrameDelay().toNanos(), roundNanos / TICKS_PER_SLOW_ROUND);
+    }
+
+    private void recordBatchEnd(long endedNumber, long sendNanos) {
+      long nowNanos = executor.getMonotonicNanos();
       Runnable action;
       synchronized (this) {
+        long stepNanos =
+            Long.signum(nowNanos - sendNanos - roundNanos) * roundNanos / ROUND_STEP_DIVISOR;
+        roundNanos =
+            TICKS_PER_SLOW_ROUND
+                * Math.clamp(
+                    (roundNanos + stepNanos) / TICKS_PER_SLOW_ROUND,
+                    USUAL_TICK_NANOS,
+                    Math.max(USUAL_TICK_NANOS, settings.maxFrameDelay().toNanos()));
         if (endedNumber != batchNumber - 1) {
           return;
         }
@@ -170,7 +199,6 @@ public final class FrameBatcher<Q, R> {
           isLastInFlight = false;
           return;
         }
-        long nowNanos = executor.getMonotonicNanos();
         long remainingNanos =
             lastSendNanos + computeMinTickNanos(settings, plan.routes().size()) - nowNanos;
         action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
@@ -207,7 +235,7 @@ public final class FrameBatcher<Q, R> {
       members = new ArrayList<>();
       lastSendNanos = nowNanos;
       isLastInFlight = true;
-      Runnable endListener = () -> recordBatchEnd(sealedNumber);
+      Runnable endListener = () -> recordBatchEnd(sealedNumber, nowNanos);
       return batch.size() == 1 && !forcesFrames
           ? () -> batch.getFirst().readAlone(endListener)
           : () -> new FrameRead<>(dispatcher, type, batchPlan, batch, endListener).start();

@@ -129,10 +129,13 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
     }
   }
 
-  private static <R> List<NodeReply<ItemOutcome<R>>> selectItem(
+  private List<NodeReply<ItemOutcome<R>>> selectItem(
       List<NodeReply<List<ItemOutcome<R>>>> replies, int itemIndex) {
     List<NodeReply<ItemOutcome<R>>> selected = new ArrayList<>(replies.size());
     for (NodeReply<List<ItemOutcome<R>>> reply : replies) {
+      if (reply.body().get(itemIndex) instanceof ItemOutcome.Deferred) {
+        dispatcher.getMetrics().deferredItems().increment();
+      }
       selected.add(
           new NodeReply<>(
               reply.request().createItemReference(itemIndex),

@@ -46,6 +46,9 @@ final class ReplicaSelector {
    */
   private static final long SPARED_VOTER_PENALTY_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** For a node that was not drawn by its weight, as when it would get a hedge. */
+  private static final long SLOW_PEER_PENALTY_NANOS = Duration.ofMillis(20).toNanos();
+
   private static final long PREPARED_BONUS_NANOS = Duration.ofMillis(8).toNanos();
   private static final long SHARED_NODE_BONUS_NANOS = Duration.ofMillis(16).toNanos();
   private static final long LAGGING_PENALTY_NANOS = Duration.ofMillis(16).toNanos();
@@ -126,6 +129,7 @@ final class ReplicaSelector {
         cost -= chosenPeers.containsKey(peer) ? SHARED_NODE_BONUS_NANOS : 0;
         cost -= peer == pendingSet.getPreparedPeer() ? PREPARED_BONUS_NANOS : 0;
         cost -= i == 0 ? affinityBonusNanos : 0;
+        cost += i > 0 && peer.getWeight().isSlow() ? SLOW_PEER_PENALTY_NANOS : 0;
         cost += prefersRemote && isLocal(peer) ? 2 * LOCAL_BONUS_NANOS : 0;
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos)) {

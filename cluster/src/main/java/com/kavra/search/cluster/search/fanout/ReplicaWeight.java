@@ -19,6 +19,7 @@ final class ReplicaWeight {
   private static final double TOLERATED_NANOS = 2_000_000;
 
   private static final double MAX_FULL_WEIGHT_RATIO = 1.3;
+  private static final double MIN_SLOW_RATIO = 2;
 
   /** Leaves a slow node 0.5% of its reads, so that its recovery shows. */
   private static final double MAX_SAMPLE_RATIO = 5;
@@ -68,6 +69,11 @@ final class ReplicaWeight {
   double getValue() {
     double speed = Math.min(1, MAX_FULL_WEIGHT_RATIO / meanRatio);
     return speed * speed * speed * speed;
+  }
+
+  /** Returns whether the node's usual reply is as late as a straggler's. */
+  boolean isSlow() {
+    return meanRatio > MIN_SLOW_RATIO;
   }
 
   private void addSample(long roundTripNanos, long medianNanos, long nowNanos) {

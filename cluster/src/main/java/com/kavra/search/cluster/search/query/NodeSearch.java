@@ -365,7 +365,11 @@ final class NodeSearch {
             // The page rarely reaches the last hit of a share, or else the result must be extended
             // anyway.
             hitLimit < search.from() + search.size() ? hitLimit - 1 : hitLimit);
-    // Most candidates miss the page, and reading one from the disk costs more than a fetch message.
+    // Most candidates miss the page, but a fetch costs two messages and a second wait for the
+    // slowest node.
+    if (!read.getViews().getFirst().snapshot().engine().hasSourceReadBacklog()) {
+      return hits.subList(0, candidateCount);
+    }
     int cachedCount = 0;
     while (cachedCount < candidateCount && isHitCached(hits.get(cachedCount))) {
       cachedCount++;

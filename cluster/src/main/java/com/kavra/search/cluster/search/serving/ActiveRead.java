@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class ActiveRead {
+  /** One more than a task needs that is suspended once for the disk, or preempted once. */
+  private static final int LONG_TASK_YIELD_COUNT = 2;
+
   private final Scheduler scheduler;
   private final WorkerProgress workerProgress;
   private final SerialExecutor clock;
@@ -61,6 +64,7 @@ public final class ActiveRead {
   private volatile long barrierNanos;
   private volatile int lastFinishedViewIndex;
   private volatile boolean hasFinishedPhase;
+  private volatile boolean hasLongTask;
   private final TaskTraits traits;
   private final long deadlineNanos;
   private volatile long expiryNanos;
@@ -101,10 +105,12 @@ public final class ActiveRead {
   /** Creates an item that holds one reference of {@code frame}. */
   private ActiveRead(ActiveRead frame, Frame.Item<?> item) {
     this.frame = frame;
+    // The node has admitted the frame, and dropping an item would waste the work of all other
+    // shards.
     traits =
         new TaskTraits(
             combineShape(item.shape(), frame.indexId),
-            frame.traits.toleratesQueueing(),
+            /* toleratesQueueing= */ true,
             /* precedesQuery= */ false);
     clock = frame.clock;
     arrivalNanos = frame.arrivalNanos;
@@ -272,6 +278,11 @@ public final class ActiveRead {
     return referenceCount.get() > 1;
   }
 
+  /** Returns whether a task has needed several time slices. */
+  boolean hasLongTask() {
+    return hasLongTask;
+  }
+
   @Nullable Pin getPin() {
     return pin;
   }
@@ -357,6 +368,7 @@ public final class ActiveRead {
     private final long submitNanos = clock.getMonotonicNanos();
     private @Nullable ResumableTask<T> task;
     private @Nullable T value;
+    private int yieldCount;
 
     Task(Supplier<ResumableTask<T>> taskFactory, boolean isSimple) {
       this.isSimple = isSimple;
@@ -371,6 +383,9 @@ public final class ActiveRead {
         task = taskFactory.get();
       }
       if (!task.run(slice)) {
+        if (++yieldCount == LONG_TASK_YIELD_COUNT) {
+          hasLongTask = true;
+        }
         return false;
       }
       value = task.getResult();

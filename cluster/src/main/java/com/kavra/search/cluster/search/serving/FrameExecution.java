@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,6 +118,17 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
 
   boolean hasReplied() {
     return reply.isDone();
+  }
+
+  /** Returns whether an item that has not ended needs much CPU time. */
+  boolean waitsForLongItem() {
+    ActiveRead read;
+    synchronized (this) {
+      read = frameRead;
+    }
+    List<ActiveRead> itemReads = read == null ? List.of() : read.getItems();
+    return IntStream.range(0, itemReads.size())
+        .anyMatch(i -> itemReads.get(i).hasLongTask() && findOutcome(i) == null);
   }
 
   /** Returns when the last item ended. */

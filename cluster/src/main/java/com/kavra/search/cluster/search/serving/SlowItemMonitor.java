@@ -14,8 +14,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * confined to the executor.
  */
 final class SlowItemMonitor {
-  /** Two time slices. A shorter wait would also defer items whose worker was only preempted. */
-  private static final long MAX_IDLE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_WAIT_FOR_LONG_ITEM_NANOS = Duration.ofMillis(3).toNanos();
+
+  /**
+   * For an item that waits for the disk, a queue or a core, or that does not yield. It usually ends
+   * sooner than a follow-up would, and follow-ups add to the load of a slow machine.
+   */
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(16).toNanos();
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(3);
 
@@ -45,7 +50,9 @@ final class SlowItemMonitor {
       long nowNanos = executor.getMonotonicNanos();
       // A frame is checked from its second tick on, so that a pause of the process defers nothing.
       for (FrameExecution<?, ?> frame : frames) {
-        if (nowNanos - frame.getLastProgressNanos() >= MAX_IDLE_NANOS) {
+        long waitNanos = nowNanos - frame.getLastProgressNanos();
+        if (waitNanos >= MAX_WAIT_NANOS
+            || (waitNanos >= MAX_WAIT_FOR_LONG_ITEM_NANOS && frame.waitsForLongItem())) {
           frame.sendReply();
         }
       }

@@ -34,6 +34,7 @@ final class FakeShard {
   PartitionTable table = PartitionTable.EMPTY;
   IndexSchema schema;
   int openSnapshotCount;
+  boolean hasSourceReadBacklog;
 
   /** The size that snapshots report, whatever they hold. */
   long documentCount;
@@ -74,6 +75,11 @@ final class FakeShard {
     private final long startOverwrittenBytes = overwrittenBytes;
     private final int startRemovedLeafCount = removedLeaves.size();
     private int referenceCount = 1;
+
+    @Override
+    public boolean hasSourceReadBacklog() {
+      return hasSourceReadBacklog;
+    }
 
     @Override
     public List<EngineSnapshot.RemovedLeaf> listRemovedLeaves() {

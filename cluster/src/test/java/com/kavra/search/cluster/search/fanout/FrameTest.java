@@ -135,6 +135,30 @@ class FrameTest {
         .isEqualTo(BURST_SIZE * SHARD_COUNT + sentTypeNames.count("search.extend"));
   }
 
+  @Test
+  void searchThatWaitsForTheDiskOnceNeedsNoFollowUp() {
+    searcher.sliceCountFunction = request -> request.size() == SELECTED_SIZE ? 2 : 1;
+    cluster.nodes.forEach(node -> node.sliceDelay = Duration.ofMillis(10));
+
+    List<CompletableFuture<SearchResponse>> searches = startBurst();
+    cluster.simulator.runFor(FAST.multipliedBy(4));
+
+    assertPages(searches);
+    assertThat(getMetrics().deferredItems().sum()).isZero();
+  }
+
+  @Test
+  void slowRoundsGetLargerFrames() {
+    cluster.nodes.forEach(node -> node.sliceDelay = Duration.ofMillis(100));
+
+    for (int i = 0; i < 2000; i++) {
+      startSearch(1);
+      cluster.simulator.runFor(Duration.ofMillis(2));
+    }
+
+    assertThat(getMetrics().frameItems().sum() / getMetrics().frames().sum()).isBetween(8L, 10L);
+  }
+
   /** The delays are before the frame is sent, during its barrier, before its reply and after it. */
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 5, 6, 7, 8, 10, 12, 14, 30})

@@ -129,7 +129,8 @@ class SearchPhasesTest {
 
   @ParameterizedTest
   @ValueSource(longs = {SMALL_SHARD, LARGE_SHARD})
-  void readsOnlyThePageFromTheDisk(long documentCount) {
+  void readsOnlyThePageFromABusyDisk(long documentCount) {
+    cluster.shards.forEach(shard -> shard.hasSourceReadBacklog = true);
     setShardSize(documentCount);
     searcher.isCached = _ -> false;
 
@@ -320,6 +321,18 @@ class SearchPhasesTest {
     assertThat(cluster.nodes.getLast().dispatcher.getMetrics().subRequests().sum())
         .as("the sub-requests, of which there are 1,156 without the throttle")
         .isLessThan(500);
+  }
+
+  @Test
+  void readsCandidatesFromAnIdleDiskToSaveTheFetch() {
+    setShardSize(LARGE_SHARD);
+    searcher.isCached = _ -> false;
+    FanOutMetrics metrics = cluster.nodes.getLast().dispatcher.getMetrics();
+    long followUpCount = metrics.followUps().sum();
+
+    cluster.simulator.waitFor(startCheckedSearch(0, 20, 10_000));
+
+    assertThat(metrics.followUps().sum()).isEqualTo(followUpCount);
   }
 
   private long countRepeats() {

@@ -138,6 +138,11 @@ public final class LeafSnapshot implements EngineSnapshot {
         .isEmpty();
   }
 
+  @Override
+  public boolean hasSourceReadBacklog() {
+    return context.sourceLoader().hasBacklog();
+  }
+
   private void addReads(ReadBatch batch, DocumentAddress hit, boolean includesSource) {
     views.get(hit.leafIndex()).getOpenLeaf().addReads(batch, hit.document(), includesSource);
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,10 @@ public final class SourceLoader {
   private static final int THREAD_COUNT = 64;
 
   private static final int QUEUE_CAPACITY = 1_024;
+
+  /** With this many batches pending, the disk is the limit of the node. */
+  private static final int BACKLOG_BATCH_COUNT = 24;
+
   private static final int SAMPLING_PERIOD = 32;
   private static final long RECENT_MISS_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -33,6 +38,7 @@ public final class SourceLoader {
           new LinkedBlockingQueue<>(QUEUE_CAPACITY),
           Thread.ofPlatform().name("kavra-source-", 0).daemon().factory());
 
+  private final AtomicInteger pendingBatchCount = new AtomicInteger();
   private final long startNanos = System.nanoTime();
   private volatile long lastMissNanos = startNanos;
 
@@ -43,6 +49,13 @@ public final class SourceLoader {
   /** Returns whether a source was missing from the page cache lately. */
   public boolean hasRecentMiss() {
     return lastMissNanos != startNanos && checksEveryBatch();
+  }
+
+  /**
+   * Returns whether reads wait for the disk, so that it should read nothing that may be in vain.
+   */
+  boolean hasBacklog() {
+    return pendingBatchCount.get() >= BACKLOG_BATCH_COUNT;
   }
 
   private boolean checksEveryBatch() {
@@ -66,7 +79,9 @@ public final class SourceLoader {
   /** Reads {@code batch} on another thread. The result fails with a 429 if too many are waiting. */
   CompletableFuture<Void> readInBackground(ReadBatch batch) {
     try {
-      return CompletableFuture.runAsync(batch::readRanges, executor);
+      CompletableFuture<Void> read = CompletableFuture.runAsync(batch::readRanges, executor);
+      pendingBatchCount.incrementAndGet();
+      return read.whenComplete((_, _) -> pendingBatchCount.decrementAndGet());
     } catch (RejectedExecutionException _) {
       return CompletableFuture.failedFuture(
           ErrorType.BUSY.createException(
