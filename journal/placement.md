@@ -23,6 +23,17 @@ planned again only when that changes. A planner that derived it from the current
 would see the empty new shards and the half-drained old ones of its own unfinished plan, and change
 its mind.
 
+### Rings are the last resort
+
+A ring turned 4 shards into 8 when 12 nodes became 14. On 40 machines with three fixed copies, an index got 14 shards, and two nodes held 49M listings where the others held 38M.
+Every search visits every shard, so those two set the rate of the cluster. Since 0.6.0 the second row is the default, and the nodes that are left over hold search replicas or are spares.
+
+Deleting rings altogether was planned. But five nodes then store no more than three, the loss of one of six nodes doubles the data of the others, and an existing ring that is over 60% full
+could never converge. So `RingPolicy` forms one where the data would pass 80% of the complete groups and the ring adds 5% of capacity, and removes it at 60%. An existing ring stays until the upgrade is finalized, so a roll moves no data.
+
+Without rings, one of `TightPlacementTest`'s 150 seeds never ended. A shard needed a substitute for a draining voter, and the only free node was in a zone that the shard had already.
+It replaced the other substitute, which then replaced it. A substitute must now add a voter on an active node. The test runs each seed with and without rings.
+
 ## Balancing partitions
 
 The objective is the sum of squared node loads. It needs no target share for each shard, so rings,

@@ -33,8 +33,8 @@ Each pair of synonyms adds 3 bytes, and a list counts again for each further ana
 ## Placement
 
 A new index is spread over all active nodes, in disjoint groups of three. A group is one shard, and a search visits one node of each.
-One or two nodes left over join the last group, which then has four or five smaller shards. If they are under 5% of the nodes, they hold
-[search replicas](../../docs/operations/cluster.md#search-replicas) instead.
+One or two nodes left over hold [search replicas](../../docs/operations/cluster.md#search-replicas). They join the last group in a ring of four or five smaller shards
+only if the data does not fit otherwise, or if `index.number_of_shards` asks for that many shards anyway.
 
 | Nodes | 1 to 3 | 4 | 5 | 6 | 12 | 40 | 160 |
 |---|---|---|---|---|---|---|---|
@@ -71,7 +71,7 @@ and serve reads with the same guarantees, and no acknowledgement waits for them.
 search replica takes its place without a copy.
 
 With `index.number_of_replicas` set, nodes form groups of that number plus one, and each group is one shard.
-Nodes that are left over hold nothing of the index if using them would take more than four further shards.
+Nodes that are left over are spares, unless the data needs a ring.
 
 `GET /_kavra/cluster` lists each shard's `replicas`, the `search_replicas` among them, and the `joining_replicas`
 that are still copying.

@@ -9,16 +9,16 @@ import com.kavra.search.model.cluster.LayoutChoice;
  * @param minShardCount the shards that its settings and size require
  * @param maxShardCount the shards that its partitions can fill
  * @param allowsSearchReplicas whether a node that is left over may hold a further copy
+ * @param usesRing whether the nodes that are left over take a share of the data, see {@link
+ *     RingPolicy}
  */
 record GroupLimits(
     int nodeCount,
     int copyCount,
     int minShardCount,
     int maxShardCount,
-    boolean allowsSearchReplicas) {
-  /** A ring adds three or four shards, which is not worth less than this share of the capacity. */
-  private static final double MIN_RING_GAIN = 0.05;
-
+    boolean allowsSearchReplicas,
+    boolean usesRing) {
   int getMaxGroupCount() {
     return Math.min(nodeCount / copyCount, maxShardCount);
   }
@@ -31,7 +31,7 @@ record GroupLimits(
   /** Returns the layout with {@code groupCount} groups, or with as many as the limits allow. */
   LayoutChoice createGroups(int groupCount, String reason) {
     return groupCount > getMaxGroupCount()
-        ? spreadOverAllNodes(reason)
+        ? spreadPartitions(reason)
         : new LayoutChoice(groupCount, nodeCount, nodeCount > groupCount * copyCount, reason);
   }
 
@@ -40,27 +40,27 @@ record GroupLimits(
     if (current.addsSearchReplicas() && current.groupCount() <= getMaxGroupCount()) {
       return createGroups(current.groupCount(), current.reason());
     }
-    return current.nodeCount() == nodeCount
-        ? spreadOverAllNodes(current.reason())
-        : spreadPartitions("the nodes were too few for further copies");
+    return spreadPartitions(
+        current.nodeCount() == nodeCount
+            ? current.reason()
+            : "the nodes were too few for further copies");
   }
 
-  /** Returns the layout with the most groups, and with a ring unless that adds little capacity. */
+  /**
+   * Returns the layout with the most groups. The nodes that complete no group hold search replicas
+   * if that is allowed, and are otherwise spares. So are those that the partitions are too few for.
+   * A ring counts as two groups.
+   */
   LayoutChoice spreadPartitions(String reason) {
-    int leftOverCount = nodeCount - getMaxGroupCount() * copyCount;
-    return allowsSearchReplicas
-            && leftOverCount < MIN_RING_GAIN * nodeCount
-            && minShardCount <= getMaxGroupCount()
-        ? createGroups(getMaxGroupCount(), reason)
-        : spreadOverAllNodes(reason);
-  }
-
-  /** A ring counts as two groups. */
-  private LayoutChoice spreadOverAllNodes(String reason) {
+    if (usesRing) {
+      return new LayoutChoice(
+          Math.min(Math.ceilDiv(nodeCount, copyCount), maxShardCount),
+          nodeCount,
+          /* addsSearchReplicas= */ false,
+          reason);
+    }
+    boolean hasLeftOverNodes = nodeCount % copyCount > 0 && maxShardCount > getMaxGroupCount();
     return new LayoutChoice(
-        Math.min(Math.ceilDiv(nodeCount, copyCount), maxShardCount),
-        nodeCount,
-        /* addsSearchReplicas= */ false,
-        reason);
+        getMaxGroupCount(), nodeCount, allowsSearchReplicas && hasLeftOverNodes, reason);
   }
 }

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.planner;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
@@ -41,9 +42,6 @@ public final class LayoutPlanner {
    * keeps it in a few segments, which costs no more than as many shards.
    */
   static final long MAX_SHARD_BYTES = 256L << 30;
-
-  /** Nodes that are left over get no copy of an index if using them would add more shards. */
-  private static final int MAX_EXTRA_RING_SHARDS = 4;
 
   private final ClusterMap map;
   private final IndexMetadata index;
@@ -85,13 +83,15 @@ public final class LayoutPlanner {
             Math.max(partitionCount, index.settings().getIntValue(IndexSetting.NUMBER_OF_SHARDS)),
             candidates.size());
     boolean isCopyCountFixed = index.settings().hasValue(IndexSetting.NUMBER_OF_REPLICAS);
+    int requestedCopyCount = Math.min(index.getCopyCount(), candidates.size());
     GroupLimits limits =
         new GroupLimits(
             candidates.size(),
-            Math.min(index.getCopyCount(), candidates.size()),
+            requestedCopyCount,
             minShardCount,
             maxSetCount,
-            !isCopyCountFixed);
+            !isCopyCountFixed,
+            needsRing(new RingPolicy(candidates.size(), requestedCopyCount, minShardCount), usage));
     if (isCopyCountFixed) {
       choice = limits.spreadPartitions("index.number_of_replicas was set");
     } else if (currentShards.isEmpty()) {
@@ -110,6 +110,17 @@ public final class LayoutPlanner {
     }
     copyCount = limits.getCopyCount(choice);
     voterCount = Math.min(copyCount, index.getVoterCount());
+  }
+
+  /** The ring of an earlier release stays during a rolling upgrade, which should move no data. */
+  private boolean needsRing(RingPolicy policy, @Nullable IndexUsage usage) {
+    return currentShards.isEmpty()
+        ? policy.addsNoShard()
+        : policy.needsRing(
+            getCurrentChoice(map, index),
+            usage,
+            map.getFeatureVersion().isAtLeast(FeatureVersion.V6)
+                && !map.getPlacement(index.id()).manual());
   }
 
   /** Returns the stored choice of an index that has shards, or else the one that they imply. */
@@ -157,7 +168,7 @@ public final class LayoutPlanner {
   /**
    * Returns the changes to the shards of an open index, or none if its layout is up to date.
    *
-   * @param usage null if no node has reported its resources, as before feature version 4
+   * @param usage null if no node has reported its resources
    */
   public static List<MapChange> planLayout(
       ClusterMap map, IndexMetadata index, GenerationSizes sizes, @Nullable IndexUsage usage) {
@@ -175,8 +186,10 @@ public final class LayoutPlanner {
    */
   private boolean isUpToDate() {
     long fingerprint = map.getPlacement(index.id()).layoutFingerprint();
+    LayoutChoice current = getCurrentChoice(map, index);
     return currentShards.size() >= minShardCount
-        && choice.isEquivalentTo(getCurrentChoice(map, index))
+        && choice.isEquivalentTo(current)
+        && RingPolicy.hasRing(choice, copyCount) == RingPolicy.hasRing(current, copyCount)
         && (fingerprint == computeFingerprint(/* includesZones= */ true)
             || (fingerprint == computeFingerprint(/* includesZones= */ false)
                 && isSpreadOverZones()));
@@ -279,14 +292,14 @@ public final class LayoutPlanner {
             .toList();
     List<List<NodeId>> currentSets =
         currentShards.stream().map(ShardInfo::getPlannedHosts).toList();
-    int maxUsefulSetCount =
-        Math.max(minShardCount, candidates.size() / copyCount + MAX_EXTRA_RING_SHARDS);
+
     List<List<NodeId>> distinctSets =
         choice.addsSearchReplicas()
             ? CopyGrouping.planReplicaSets(
                 leastLoadedFirst, index.getCopyCount(), choice.groupCount(), currentSets)
             : new NodeGrouping(leastLoadedFirst, copyCount, currentSets)
-                .planReplicaSets(Math.min(maxSetCount, maxUsefulSetCount));
+                .planReplicaSets(
+                    RingPolicy.hasRing(choice, copyCount) ? maxSetCount : choice.groupCount());
     List<List<NodeId>> sets = new ArrayList<>();
     while (sets.size() < minShardCount) {
       sets.addAll(distinctSets);

@@ -37,7 +37,7 @@ record LayoutPolicy(
   static final double MAX_FILL = 0.8;
 
   /** The most that a split or a merge of groups leaves in use. */
-  private static final double TARGET_FILL = 0.6;
+  static final double TARGET_FILL = 0.6;
 
   /** A leader sends each entry to every copy, and each copy's barriers query the voters. */
   private static final double COPIES_PER_LEADER = 30;
@@ -187,11 +187,14 @@ record LayoutPolicy(
     return Math.max(limits.minShardCount(), getDemand().computeGroupCount(TARGET_FILL));
   }
 
+  /** The search replicas on nodes that complete no group do not count. */
   private boolean hasFurtherCopies() {
     return getCurrentCopyCount() > limits.copyCount();
   }
 
   private int getCurrentCopyCount() {
-    return limits.getCopyCount(current);
+    return current.groupCount() < current.nodeCount() / limits.copyCount()
+        ? limits.getCopyCount(current)
+        : limits.copyCount();
   }
 }

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Packs nodes into disjoint groups of {@code copyCount}, each of which is one replica set, so that
  * a search needs one node from each group.
  *
- * <p>Nodes that are left over join the last group. That group of n nodes gets n replica sets, each
- * a run of consecutive nodes in a ring, so that its nodes can hold as much as the others. Nodes
- * that share shards today stay together where they can, since separating them costs a copy. Used
- * once.
+ * <p>If {@code maxSetCount} allows it, nodes that are left over join the last group. That group of
+ * n nodes gets n replica sets, each a run of consecutive nodes in a ring, so that its nodes can
+ * hold as much as the others. Nodes that share shards today stay together where they can, since
+ * separating them costs a copy. Used once.
  */
 final class NodeGrouping {
   private final int copyCount;

@@ -27,11 +27,33 @@ record VoterStep(
   Optional<List<NodeId>> selectNextVoters(List<NodeId> joiners) {
     List<NodeId> voters = membership.voters();
     return joiners.stream()
-        .map(joiner -> removeSpareVoter(Stream.concat(voters.stream(), Stream.of(joiner)).toList()))
+        .map(this::addJoiner)
         .flatMap(Optional::stream)
         .min(Comparator.comparingInt(next -> -ZoneCoverage.compute(map, next).zoneCount()))
         .or(() -> removeSpareVoter(voters))
         .filter(next -> !next.equals(voters));
+  }
+
+  /**
+   * A substitute must add a voter on an active node. If it replaced another substitute, for example
+   * because only that keeps the zones, the two would replace each other indefinitely.
+   */
+  private Optional<List<NodeId>> addJoiner(NodeId joiner) {
+    List<NodeId> voters = membership.voters();
+    return removeSpareVoter(Stream.concat(voters.stream(), Stream.of(joiner)).toList())
+        .filter(
+            next ->
+                plannedVoters.contains(joiner)
+                    || countLastingVoters(next) > countLastingVoters(voters));
+  }
+
+  private long countLastingVoters(List<NodeId> voters) {
+    return voters.stream()
+        .filter(
+            voter ->
+                plannedVoters.contains(voter)
+                    || (VoterPlanner.isActive(map, voter) && canVote(voter)))
+        .count();
   }
 
   /** Gives up a zone only for a voter that stops writes, and not for one that only delays moves. */

@@ -22,6 +22,7 @@ final class MoveSchedulerTest {
     PlacementModel model = new PlacementModel(1);
     model.addNodes(3, 1);
     model.createIndex("{}", 1);
+    model.dataDemand = 0.9;
     model.addNodes(1, 1);
     model.runStep();
     assertThat(model.planMoveStarts(limits)).hasSizeGreaterThan(12);

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -28,12 +29,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
+  private static final String FIXED_COPIES = "{\"number_of_replicas\": 2}";
+
   private final PlacementModel model = new PlacementModel(1);
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,1", "3,1", "4,4", "5,5", "6,2", "12,4", "20,10", "40,13", "160,53"})
-  void newIndexHasOneShardForEveryThreeNodesAndARingIfManyAreLeft(
-      int nodeCount, int expectedShardCount) {
+  @CsvSource({"1,1", "2,1", "3,1", "4,1", "5,1", "6,2", "12,4", "20,6", "40,13", "160,53"})
+  void newIndexHasOneShardForEveryThreeNodes(int nodeCount, int expectedShardCount) {
     model.addNodes(nodeCount, 1);
     model.createIndex("{}", 1);
 
@@ -45,6 +47,85 @@ class PlacementTest {
                     .hasSize(Math.min(3, nodeCount))
                     .doesNotHaveDuplicates());
     assertBalanced();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "3, 2", "12, 1", "12, 2", "39, 1", "39, 2"})
+  void nodesThatCompleteNoGroupMoveNoPartition(int nodeCount, int addedCount) {
+    for (boolean isCopyCountFixed : List.of(false, true)) {
+      PlacementModel cluster = new PlacementModel(1);
+      cluster.addNodes(nodeCount, 1);
+      cluster.createIndex(isCopyCountFixed ? FIXED_COPIES : "{}", 1);
+      cluster.dataDemand = 0.79 * nodeCount / 3;
+
+      cluster.addNodes(addedCount, 1);
+
+      assertThat(cluster.converge()).isZero();
+      assertThat(cluster.getMap().getShards()).hasSize(nodeCount / 3);
+      assertThat(cluster.getNodeLoads().values())
+          .filteredOn(load -> load == 0)
+          .hasSize(isCopyCountFixed ? addedCount : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 1", "14, 4", "40, 13", "160, 53"})
+  void newIndexWithFixedCopiesLeavesSpareNodes(int nodeCount, int expectedShardCount) {
+    model.addNodes(nodeCount, 1);
+    model.createIndex(FIXED_COPIES, 1);
+
+    assertThat(model.getMap().getShards()).hasSize(expectedShardCount);
+    assertThat(model.getNodeLoads().values()).filteredOn(load -> load == 0).hasSize(nodeCount % 3);
+  }
+
+  @Test
+  void ringThatAddsLittleCapacityIsNotFormed() {
+    model.addNodes(40, 1);
+    model.createIndex(FIXED_COPIES, 1);
+
+    model.dataDemand = 0.9 * 13;
+
+    assertThat(model.converge()).isZero();
+    assertThat(model.getMap().getShards()).hasSize(13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", FIXED_COPIES})
+  void ringExistsOnlyWhileTheDataDoesNotFitTheCompleteGroups(String settingsJson) {
+    model.addNodes(14, 1);
+    model.createIndex(settingsJson, 1);
+
+    assertShardCountAtDemand(0.79 * 4, 4);
+    assertShardCountAtDemand(0.81 * 4, 8);
+    assertBalanced();
+    assertShardCountAtDemand(0.61 * 4, 8);
+    assertShardCountAtDemand(0.59 * 4, 4);
+  }
+
+  @Test
+  void ringStaysUntilTheUpgradeIsFinalized() {
+    model.apply(List.of(new MapChange.SetFeatureVersion(FeatureVersion.V5, FeatureVersion.V5)));
+    model.addNodes(5, 1);
+    model.createIndex("{}", 1);
+    assertShardCountAtDemand(1, 5);
+
+    assertShardCountAtDemand(0, 5);
+    model.apply(List.of(new MapChange.SetFeatureVersion(FeatureVersion.V6, FeatureVersion.V6)));
+    assertShardCountAtDemand(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5, 14})
+  void replacementNodeTakesThePositionOfItsPredecessorInARing(int nodeCount) {
+    model.dataDemand = nodeCount / 3.0;
+    replacementNodeReceivesOnlyTheReplicasOfItsPredecessor(nodeCount);
+    assertThat(model.getMap().getShards()).hasSize(nodeCount / 3 + 2 + nodeCount % 3);
+  }
+
+  private void assertShardCountAtDemand(double dataDemand, int expectedShardCount) {
+    model.dataDemand = dataDemand;
+    model.converge();
+    assertThat(model.getMap().getShards()).hasSize(expectedShardCount);
   }
 
   @ParameterizedTest

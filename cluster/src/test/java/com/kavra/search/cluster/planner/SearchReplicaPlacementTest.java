@@ -22,7 +22,7 @@ final class SearchReplicaPlacementTest {
   private final PlacementModel model = new PlacementModel(1);
 
   @ParameterizedTest
-  @CsvSource({"12, 11, 1, 12", "12, 5, 2, 6", "13, 11, 1, 12", "5, 3, 4, 4", "8, 11, 1, 8"})
+  @CsvSource({"12, 11, 1, 12", "12, 5, 2, 6", "13, 11, 1, 12", "5, 3, 1, 4", "8, 11, 1, 8"})
   void placesTheRequestedCopiesWithThreeVotersInThreeZones(
       int nodeCount, int replicaCount, int shardCount, int copyCount) {
     model.addNodes(nodeCount, 3);

@@ -34,6 +34,7 @@ final class TightPlacementTest {
   private PlacementModel model;
   private int zoneCount;
   private long limitBytes;
+  private double dataDemand;
 
   static IntStream generateSeeds() {
     return IntStream.range(0, 150);
@@ -42,6 +43,17 @@ final class TightPlacementTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("generateSeeds")
   void planKeepsZonesAndLimitsAndEndsOrNamesItsCause(int seed) {
+    runEvents(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("generateSeeds")
+  void planWithRingsKeepsZonesAndLimitsAndEndsOrNamesItsCause(int seed) {
+    dataDemand = 100;
+    runEvents(seed);
+  }
+
+  private void runEvents(int seed) {
     Random random = new Random(seed * 7919L);
     createCluster(
         seed, 4 + random.nextInt(9), random.nextBoolean() ? 3 : 1, random.nextDouble(0.4, 0.95));
@@ -176,6 +188,7 @@ final class TightPlacementTest {
   /** The fullest node uses {@code share} of its limit. */
   private void createCluster(int seed, int nodeCount, int zones, double share) {
     model = new PlacementModel(seed);
+    model.dataDemand = dataDemand;
     zoneCount = zones;
     model.addNodes(nodeCount, zoneCount);
     model.createIndex("{\"number_of_replicas\": 2}", 1);

@@ -6,7 +6,7 @@ package com.kavra.search.model.cluster;
  * @param groupCount the sets of nodes between which the partitions are divided
  * @param nodeCount the nodes for which the choice was made
  * @param addsSearchReplicas whether every node beyond the configured copies of each group holds a
- *     search replica. Otherwise the partitions are spread over as many nodes as possible.
+ *     search replica. Otherwise the other nodes are spares, or form a ring with the last group.
  * @param reason a sentence for operators
  */
 public record LayoutChoice(
