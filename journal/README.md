@@ -99,6 +99,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Limited keys, and reloading keys and certificates](access-control.md)
 - [Containers](containers.md)
 - [Feature versions and rolling upgrades](feature-versions.md)
+- [Rolling from one release only](one-rolling-release.md)
 - [Transport](transport.md)
 
 ## Layout and growth

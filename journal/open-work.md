@@ -6,7 +6,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 
 - Leads that no tester has tried, for recoveries: A survivor with a damaged checkpoint is not merged. A late duplicate of a first part can void the merge of a document over 15 MB.
   No test covers a recovery of the metadata group beside a search that skips its confirmation. A second crash inside `LogStore.open` may leave a disk unproven.
-- Other leads: A leader of 0.4.0 that takes over a move skips the check for late fields. `SourceRetention` polls with a message that reads the unapplied log.
+- Other leads: `SourceRetention` polls with a message that reads the unapplied log.
   An aggregated `float` field that one index lacks counts as mixed, so a cursor with a float's exact digits is not rounded.
   A composite key with the format `yyyyMMdd` loses the sign of a year of -283 million. [Pipelined bulks](bug-flink-resend-overtaken-by-cut-off-coordinator.md) of a closed connection still apply late.
 - Unexplained, each seen once: a recovery that counted no document and the 503 after a repeated recovery ([attempts](recovery-symptoms.md)); one 503 among 640 timed-out searches. A run of `bench node` whose updates all failed had probably lost its leadership, as a later one did; it now repeats them.
@@ -30,7 +30,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 - Most [long runs](fault-testing.md#release-050) precede the last four fixes.
 - Untried by testers: the limits on tasks and uploads that end nodes, overload in a cluster of mixed releases, and Kafka Connect under faults. Spring Data did not finish six saves within 60 s through a cut-off node, for an unknown reason.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
-- Weaker tests: Most Raft tests run below feature version 5. Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 

@@ -10,7 +10,7 @@ copy can. It keeps replicating, and returns by itself. Plan capacity for one cop
 | CPU | For 2 s it loses 40% of its cores' time to stalls of the whole process, to other processes, or to its host |
 | Disk | Three syncs in a row, one a second, take 150 ms |
 | And | That is twice the worst figure of most peers. Slowness of all nodes takes none out. |
-| Capacity | It leaves only if the healthy nodes that share its shards had, within the last 8 s, as many spare cores as it uses. Before feature version 5 that is not checked. |
+| Capacity | It leaves only if the healthy nodes that share its shards had, within the last 8 s, as many spare cores as it uses. |
 | Limit | A third of a shard's copies, or one, may be out for any reason. Beyond that a slow node stays in service. |
 | Return | 5 s after the cause ends. The delay doubles, up to 40 s, if it recurs. A node that stays between a quarter of a limit and the limit returns after 40 s. One that left for its CPU, and while it is out loses 40% of the CPU time that it asks for and twice the share of its peers, returns after 5 minutes. |
 

@@ -44,7 +44,6 @@ outcome is *unknown* if the leader changed, or 10 s passed, before the acknowled
 | A coordinator cannot reach the leader | It sends its writes through a follower that can, and tries the direct link every second. |
 | Three of the last 64 heartbeats to every follower were delayed by 200 ms | The leader assumes that it loses packets and hands over, at most once in 2 minutes. Heartbeats behind 256 KiB of entries do not count. |
 | A voter's node is cold, slow or stopping, its disk is almost full, or it stalled in the last 10 s | It reports itself unfit to lead, and a transfer to it is refused. A leader that cannot continue and has no fit follower hands over to any that has disk space. |
-| The controller asks for a transfer before an upgrade is finalized | The target must have followed this leader for 30 s, in which the leader's node gained no leadership, because release 0.3.0 reports itself fit while it stops or warms up. |
 | The leader's node has lost 15% of its CPU time for 20 s, and a healthy voter with half a spare core that leads fewer shards at most half as much for 6 s | The leader hands over to that voter. |
 | Heartbeats queue behind large entries | The leader sends keep-alives on the control connection, which also carries votes. They prevent elections for up to 10 s without a response. |
 | A running voter is 128 MiB behind | Writes queue on the leader, and proceed at 90% of that voter's speed. A voter that applies nothing for 1 s is ignored. |

@@ -81,18 +81,15 @@ final class ReindexCommand implements Callable<Integer> {
         : "is deleted";
   }
 
-  /** A destination has one task at a time. The nodes of release 0.4.0 give only a description. */
+  /** A destination has one task at a time. */
   private @Nullable JsonNode findRunningTask(RestClient client) {
-    String description = "live reindex from [%s] to [%s]".formatted(source, destination);
+
     return client
         .get("/_tasks?group_by=none")
         .requireSuccess()
         .get("tasks")
         .valueStream()
-        .filter(
-            task ->
-                task.at("/status/destination").asString("").equals(destination)
-                    || task.get("description").asString().equals(description))
+        .filter(task -> task.at("/status/destination").asString("").equals(destination))
         .findFirst()
         .orElse(null);
   }

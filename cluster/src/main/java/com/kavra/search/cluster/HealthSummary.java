@@ -14,11 +14,10 @@ import java.util.List;
  * @param unavailableShards those that hold a partition and have no majority of active voters
  * @param divergentShards those whose replicas differ without a majority; absent before feature
  *     version 4
- * @param degradedNodes those that are warming up, slow or stopping; absent before feature version 4
- * @param uncomparedShards those whose comparisons stay incomplete; absent before feature version 5
- * @param placementProblems what lacks memory, disk space or zones; absent before feature version 5
- * @param refusedJoiners the nodes that cannot take a copy that is planned on them; absent before
- *     feature version 5
+ * @param degradedNodes those that are warming up, slow or stopping
+ * @param uncomparedShards those whose comparisons stay incomplete
+ * @param placementProblems what lacks memory, disk space or zones
+ * @param refusedJoiners the nodes that cannot take a copy that is planned on them
  */
 public record HealthSummary(
     Health health,

@@ -28,7 +28,7 @@ public enum ErrorType {
   UNSUPPORTED_CONTENT_TYPE(406, "content_type_header_exception"),
   REQUEST_TIMEOUT(408, "request_timeout_exception"),
   VERSION_CONFLICT(409, "version_conflict_engine_exception"),
-  /** An upgrade cannot be finalized yet. Release 0.3.0 cannot decode it. */
+  /** An upgrade cannot be finalized yet. */
   UPGRADE_INCOMPLETE(409, "upgrade_incomplete_exception"),
   TOO_LARGE(413, "content_too_long_exception"),
 
@@ -48,9 +48,9 @@ public enum ErrorType {
    * creates it, so it never crosses the transport.
    */
   SEARCH_TIMEOUT(429, "timeout_exception"),
-  /** A point in time has expired, or was deleted or lost. Release 0.3.0 cannot decode it. */
+  /** A point in time has expired, or was deleted or lost. */
   SEARCH_CONTEXT_MISSING(404, "search_context_missing_exception"),
-  /** The attempt of a job is not its current one. Release 0.3.0 cannot decode it. */
+  /** The attempt of a job is not its current one. */
   JOB_SUPERSEDED(409, "job_superseded_exception");
 
   private final int httpStatus;

@@ -34,9 +34,6 @@ public final class ReadinessProber implements AutoCloseable {
   @GuardedBy("this")
   private int removalCount;
 
-  @GuardedBy("this")
-  private final Set<Integer> disabledNodeIndexes = new HashSet<>();
-
   /** Probes every node once, and then periodically. {@code changeListener} gets descriptions. */
   public ReadinessProber(ClusterClient client, Consumer<String> changeListener) {
     this.client = client;
@@ -55,16 +52,6 @@ public final class ReadinessProber implements AutoCloseable {
                       intervalMillis,
                       TimeUnit.MILLISECONDS);
             });
-  }
-
-  /** Counts a node as unready until {@link #enableNode}, as an operator of a load balancer can. */
-  public synchronized void disableNode(int nodeIndex) {
-    disabledNodeIndexes.add(nodeIndex);
-    recordOutcome(nodeIndex, /* isReady= */ false, "disabled");
-  }
-
-  public synchronized void enableNode(int nodeIndex) {
-    disabledNodeIndexes.remove(nodeIndex);
   }
 
   public synchronized boolean isReady(int nodeIndex) {
@@ -98,9 +85,6 @@ public final class ReadinessProber implements AutoCloseable {
   }
 
   private synchronized void recordOutcome(int nodeIndex, boolean isReady, String answer) {
-    if (isReady && disabledNodeIndexes.contains(nodeIndex)) {
-      return;
-    }
     URI url = client.getAllUrls().get(nodeIndex);
     if (isReady ? unreadyUrls.remove(url) : unreadyUrls.add(url)) {
       removalCount += isReady ? 0 : 1;

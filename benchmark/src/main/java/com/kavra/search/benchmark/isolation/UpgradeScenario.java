@@ -22,8 +22,6 @@ record UpgradeScenario(ScenarioContext context, List<Criterion> criteria, Stress
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(10);
 
   /** Lets the requests to a disabled node finish. */
-  private static final Duration DRAIN_DURATION = Duration.ofSeconds(2);
-
   void runPhases() {
     KavraCluster launcher = context.cluster().getLaunchedCluster();
     checkState(launcher.isOtherBuild(), "this scenario needs --home with the previous release");
@@ -49,16 +47,12 @@ record UpgradeScenario(ScenarioContext context, List<Criterion> criteria, Stress
     ScenarioCluster cluster = context.cluster();
     timeline.waitForNextWindow();
     for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
+      startMoveAndSnapshot(timeline);
       if (isRollback) {
-        startMoveAndSnapshot(timeline);
         cluster.getLaunchedCluster().rollBackNode(nodeIndex);
       } else {
-        // Release 0.3.0 closes its port without failing a probe first.
-        prober.disableNode(nodeIndex);
-        timeline.waitFor(DRAIN_DURATION);
-        startMoveAndSnapshot(timeline);
+
         cluster.getLaunchedCluster().upgradeNode(nodeIndex);
-        prober.enableNode(nodeIndex);
       }
       waitUntil(
           timeline,

@@ -24,10 +24,6 @@ public record Installation(Path home, String classPath) {
     return new Installation(home.toAbsolutePath(), libraries + "/*");
   }
 
-  boolean hasOptionFile(String fileName) {
-    return Files.exists(home.resolve("config").resolve(fileName));
-  }
-
   String getOptionFileArgument(String fileName) {
     return "@" + home.resolve("config").resolve(fileName);
   }

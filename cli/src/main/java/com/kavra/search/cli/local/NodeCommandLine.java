@@ -47,10 +47,7 @@ final class NodeCommandLine {
     List<String> jvmOptions = new ArrayList<>();
     if (hasDedicatedCores(settings, nodeCount)) {
       jvmOptions.add(installation.getOptionFileArgument("dedicated-node.options"));
-      // Release 0.3.0 has no options for a large heap.
-      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES
-          && !mayOverrideWithSmallHeap()
-          && installation.hasOptionFile(LARGE_HEAP_OPTIONS_FILE_NAME)) {
+      if (heapMegabytes > MAX_SMALL_HEAP_MEGABYTES && !mayOverrideWithSmallHeap()) {
         jvmOptions.add(installation.getOptionFileArgument(LARGE_HEAP_OPTIONS_FILE_NAME));
       }
       jvmOptions.add("-XX:ActiveProcessorCount=" + countCoresPerNode(settings, nodeCount));

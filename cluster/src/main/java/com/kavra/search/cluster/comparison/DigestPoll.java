@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * executor.
  */
 final class DigestPoll {
-  /** Needs feature version 4. */
   static final MessageType<DigestRequest, DigestReply> GET_DIGEST =
       MessageType.ofRecords("comparison.get_digest", DigestRequest.class, DigestReply.class);
 

@@ -21,7 +21,6 @@ record ConditionReport(
     Range syncTime,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Range requestedCpuLoss) {
 
-  /** Needs feature version 4. */
   static final MessageType<Boolean, ConditionReport> REQUEST =
       MessageType.ofRecords("health.condition", Boolean.class, ConditionReport.class);
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class HealthMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
 
-  /** From feature version 5 on, the answer is false while the node withholds a vote. */
+  /** The answer is false while the node withholds a vote. */
   private static final MessageType<Boolean, Boolean> PING =
       MessageType.ofRecords("health.ping", Boolean.class, Boolean.class);
 

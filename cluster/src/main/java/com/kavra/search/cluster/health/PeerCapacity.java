@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
  * Confined to the control executor.
  */
 final class PeerCapacity {
-  /** Needs feature version 5. */
   static final MessageType<Boolean, Report> REQUEST =
       MessageType.ofRecords("health.capacity", Boolean.class, Report.class);
 

@@ -74,7 +74,7 @@ public final class RecoveryMessages {
    * @param suspendedGroups the shards that it leads, and that a recovery or deletion has suspended
    * @param soleVoterGroups the groups that have one voter according to the replica there
    * @param abstainingGroups the groups whose replica there withholds its vote until a silent voter
-   *     answers; before feature version 5, they are among {@code blockedGroups} instead
+   *     answers
    */
   record Survey(
       long mapVersion,

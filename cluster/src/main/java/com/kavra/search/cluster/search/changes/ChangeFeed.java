@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds changes by scanning the {@code _seq_no} of documents and tombstones, with the barrier and
  * exact cover of a search. It needs no log, so it works across moves and restarts. It misses a
- * delete whose tombstone has expired. Needs feature version 4. Thread-safe.
+ * delete whose tombstone has expired. Thread-safe.
  */
 public final class ChangeFeed {
   /** A reader holds the results of two replicas. */

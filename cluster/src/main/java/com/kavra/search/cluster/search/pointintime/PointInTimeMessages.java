@@ -37,7 +37,7 @@ final class PointInTimeMessages {
           PointInTimeReference.CODEC,
           Codec.of(BinaryWriter::writeByteArray, BinaryReader::readByteArray));
 
-  /** Restarts the keep-alive of a node's part. Needs feature version 5. */
+  /** Restarts the keep-alive of a node's part. */
   static final MessageType<Renew, Boolean> RENEW =
       new MessageType<>("point_in_time.renew", Renew.CODEC, EMPTY_CODEC);
 

@@ -4,9 +4,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.transport.MessageType;
 
-/**
- * A request that reads the snapshots of a point in time, with no barrier. Needs feature version 4.
- */
+/** A request that reads the snapshots of a point in time, with no barrier. */
 public record PointInTimeRequest<Q>(PointInTimeReference reference, ReadRequest<Q> request) {
   /** Returns the type that carries the reads of {@code type} to a point in time. */
   public static <Q, R> MessageType<PointInTimeRequest<Q>, ReadResponse<R>> createType(

@@ -19,7 +19,7 @@ import java.util.List;
  * @param toleratesQueueing whether an overloaded node should queue the read for longer than usual,
  *     because rejecting it would waste the work of many other nodes
  * @param isLaterRound whether an earlier round of the client read has completed, which a refusal
- *     would waste. Needs feature version 5.
+ *     would waste.
  * @param releasedIds earlier reads of the sender that are no longer needed
  */
 public record ReadRequest<Q>(

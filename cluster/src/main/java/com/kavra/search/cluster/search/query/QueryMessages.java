@@ -25,7 +25,7 @@ public final class QueryMessages {
       ReadMessages.createReadType(
           "search.query", Lane.INTERACTIVE, QueryRequest.CODEC, QueryReply.CODEC);
 
-  /** The query of a second wave. Needs feature version 4. */
+  /** The query of a second wave. */
   public static final MessageType<PreparedRequest<QueryRequest>, ReadResponse<QueryReply>>
       PREPARED_QUERY = ReadMessages.createPreparedType("search.prepared_query", QUERY);
 

@@ -29,7 +29,7 @@ public final class ValueDistribution implements PartialAggregation {
   /** A key is dense if it is rounded and has more than one in this many of the numbers. */
   private static final int DENSE_KEY_DIVISOR = 200;
 
-  /** Set beside {@link #droppedBitCount} if a sample follows the keys. Needs feature version 5. */
+  /** Set beside {@link #droppedBitCount} if a sample follows the keys. */
   private static final int SAMPLE_FLAG = 0x80;
 
   private static final long EMPTY_BYTES = 160;

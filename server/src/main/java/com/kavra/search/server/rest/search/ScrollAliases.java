@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 
 /**
  * The requested alias of each index whose own name a scroll does not list. A live reindex moves
- * every alias and blocks the old index, whose later pages would then lack acknowledged writes. From
- * feature version 5 on, the aliases follow the cursor in a scroll id.
+ * every alias and blocks the old index, whose later pages would then lack acknowledged writes. The
+ * aliases follow the cursor in a scroll id.
  */
 record ScrollAliases(Map<IndexId, String> aliasesByIndexId) {
   private static final char SEPARATOR = '.';

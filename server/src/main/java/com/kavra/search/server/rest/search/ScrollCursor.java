@@ -32,9 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param totalHitCount the count at the first page, or -1 before that
  * @param remainingHits for a {@link FixedOrderScroll}, the hits of the later pages; for an {@link
  *     IdOrderScroll}, the documents with the last id that have not been returned
- * @param nowMillis the time of the first page; null after it below feature version 4
+ * @param nowMillis the time of the first page
  * @param pointInTimeId for a {@link PointInTimeScroll}, holds the matches of an earlier page
- * @param progress null for a {@link FixedOrderScroll}, a single page, and below feature version 5
+ * @param progress null for a {@link FixedOrderScroll} and a single page
  */
 record ScrollCursor(
     PinnedIndices indices,
