@@ -34,6 +34,8 @@ could never converge. So `RingPolicy` forms one where the data would pass 80% of
 Without rings, one of `TightPlacementTest`'s 150 seeds never ended. A shard needed a substitute for a draining voter, and the only free node was in a zone that the shard had already.
 It replaced the other substitute, which then replaced it. A substitute must now add a voter on an active node. The test runs each seed with and without rings.
 
+The loss of one of six nodes now drains a shard, where it used to shrink one. If that shard's repair kept failing, its partitions never left, because its plan names no joiner whose failure would release the moves. Any node's failure now does (`FailedRepairScenarioTest`).
+
 ## Balancing partitions
 
 The objective is the sum of squared node loads. It needs no target share for each shard, so rings,

@@ -48,8 +48,8 @@ record GroupLimits(
 
   /**
    * Returns the layout with the most groups. The nodes that complete no group hold search replicas
-   * if that is allowed, and are otherwise spares. So are those that the partitions are too few for.
-   * A ring counts as two groups.
+   * if that is allowed, and are otherwise spares. They are spares too if the partitions are too few
+   * for a ring. A ring counts as two groups.
    */
   LayoutChoice spreadPartitions(String reason) {
     if (usesRing) {
@@ -59,7 +59,9 @@ record GroupLimits(
           /* addsSearchReplicas= */ false,
           reason);
     }
-    boolean hasLeftOverNodes = nodeCount % copyCount > 0 && maxShardCount > getMaxGroupCount();
+    int leftOverCount = nodeCount % copyCount;
+    boolean hasLeftOverNodes =
+        leftOverCount > 0 && maxShardCount >= nodeCount / copyCount - 1 + copyCount + leftOverCount;
     return new LayoutChoice(
         getMaxGroupCount(), nodeCount, allowsSearchReplicas && hasLeftOverNodes, reason);
   }

@@ -365,8 +365,16 @@ public final class MoveScheduler {
   /** A shard that no node can copy whole may fit once its surplus partitions have left. */
   private boolean isReadyAsSource(ShardInfo shard, ReplicaStates states) {
     return isReady(shard, states)
-        || (VoterPlanner.hasFailedRepair(shard, states)
+        || ((VoterPlanner.hasFailedRepair(shard, states) || hasFailedDrainRepair(shard, states))
             && VoterPlanner.canMakeProgress(map, shard));
+  }
+
+  /** The plan of a draining shard names no joiner, so the failure of any node counts. */
+  private boolean hasFailedDrainRepair(ShardInfo shard, ReplicaStates states) {
+    return shard.state() == ShardState.DRAINING
+        && map.getNodes().stream()
+            .anyMatch(
+                node -> states.hasFailedToJoin(node.id(), ShardService.toGroupId(shard.id())));
   }
 
   private Stream<NodeId> getNodes(ShardId source, ShardId target) {

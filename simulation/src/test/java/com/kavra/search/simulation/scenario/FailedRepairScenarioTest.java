@@ -47,7 +47,7 @@ final class FailedRepairScenarioTest {
   @Test
   void partitionsLeaveTheShardForShardsWithAllCopies() {
     SimulatedCluster cluster = SimulatedCluster.start(/* seed= */ 1, 6, SimulationSettings.DEFAULT);
-    cluster.createIndex(10, 2);
+    cluster.createIndex(10, 1);
     ShardInfo shard = cluster.getNewestMap().getShards(cluster.getIndex().id()).getLast();
     List<SimulatedNode> voters =
         cluster.getNodes().stream()
@@ -65,13 +65,8 @@ final class FailedRepairScenarioTest {
     voters.getLast().crash();
     cluster.getSimulator().runFor(Duration.ofMinutes(3));
 
-    assertThat(
-            cluster
-                .getNewestMap()
-                .getRouting(shard.indexId())
-                .getPartitionsByShard()
-                .get(shard.id()))
-        .hasSizeLessThanOrEqualTo(3);
+    assertThat(cluster.getNewestMap().getRouting(shard.indexId()).getPartitionsByShard())
+        .doesNotContainKey(shard.id());
   }
 
   private static boolean isHost(SingleShardScenario scenario, List<NodeId> ids, String host) {
