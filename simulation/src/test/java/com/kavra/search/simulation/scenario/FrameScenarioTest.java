@@ -21,7 +21,9 @@ import com.kavra.search.simulation.fault.RandomOperator;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -124,15 +126,54 @@ final class FrameScenarioTest {
     for (int i = 0; i < 20; i++) {
       simulator.waitFor(workload.indexDocument(cluster.getNodes().getFirst(), "id-" + i));
     }
-    long countingRoundCount = 0;
+    SimulatedNode coordinator = cluster.getNodes().getFirst();
+    Set<String> servingHosts = new HashSet<>();
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.typeName().equals("search.query")
+                  && message.fromHost().equals(coordinator.getName())) {
+                servingHosts.add(message.toHost());
+              }
+            });
+    simulator.waitFor(startScoredSearch(coordinator, 100));
+    List<SimulatedNode> servingNodes =
+        cluster.getNodes().stream()
+            .filter(node -> node != coordinator && servingHosts.contains(node.getName()))
+            .toList();
 
-    for (SimulatedNode node : cluster.getNodes()) {
-      assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ 20);
-      countingRoundCount +=
-          node.getClusterNode().getSearchService().getStatistics().getExactRoundCount();
+    // At once, so before the coordinator has sent its hints to all nodes.
+    servingNodes.stream()
+        .map(node -> startScoredSearch(node, 100))
+        .toList()
+        .forEach(simulator::waitFor);
+
+    assertThat(servingNodes).isNotEmpty().allMatch(node -> countCountingRounds(node) == 0);
+  }
+
+  @Test
+  void unreliableGuessIsRefreshedInOneRoundTripWithoutABarrier() {
+    startCluster(6, 9, 3, SimulationSettings.DEFAULT);
+    SimulatedNode coordinator = cluster.getNodes().getFirst();
+    cluster.getNetwork().setMinDelay(ROUND_TRIP.dividedBy(2));
+    cluster.getNetwork().setMaxDelay(Duration.ofNanos(100_000));
+    List<Long> roundTripCounts = new ArrayList<>();
+
+    for (int i = 0; i < 20; i++) {
+      simulator.waitFor(workload.indexDocument(coordinator, "id-" + i));
+      simulator.runFor(Duration.ofSeconds(1));
+      sentTypeNames.clear();
+      long startNanos = simulator.getNowNanos();
+      assertScores(
+          simulator.waitFor(startScoredSearch(coordinator, 100)), /* expectedHitCount= */ i + 1);
+      if (sentTypeNames.contains("statistics.estimate_keys")) {
+        roundTripCounts.add((simulator.getNowNanos() - startNanos) / ROUND_TRIP.toNanos());
+      }
     }
 
-    assertThat(countingRoundCount).isLessThan(cluster.getNodes().size() - 2);
+    // The query and its barrier take two.
+    assertThat(roundTripCounts).isNotEmpty().containsOnly(3L);
   }
 
   @Test
@@ -146,8 +187,7 @@ final class FrameScenarioTest {
     for (SimulatedNode node : cluster.getNodes()) {
       assertScores(simulator.waitFor(startScoredSearch(node, 100)), /* expectedHitCount= */ 20);
       simulator.runFor(Duration.ofSeconds(1));
-      countingRoundCount +=
-          node.getClusterNode().getSearchService().getStatistics().getExactRoundCount();
+      countingRoundCount += countCountingRounds(node);
     }
 
     assertThat(countingRoundCount).isEqualTo(1);
@@ -158,18 +198,21 @@ final class FrameScenarioTest {
   void countingRoundsShareTheFramesOfQueries() {
     startCluster(3, 6, 3, SimulationSettings.DEFAULT.withWaves(WaveSettings.ALWAYS));
     SimulatedNode coordinator = cluster.getNodes().getFirst();
-    SearchService searches = coordinator.getClusterNode().getSearchService();
-    for (int i = 0; i < 40; i++) {
+    long earlierRoundCount = 0;
+    for (int i = 0; i < 100; i++) {
       simulator.waitFor(workload.indexDocument(coordinator, "id-" + i));
       assertScores(
           simulator.waitFor(startScoredSearch(coordinator, 100)), /* expectedHitCount= */ i + 1);
-      if (i == 0) {
-        sentTypeNames.clear(); // The first search has no hint.
+      if (i == 79) {
+        // Until unreliable guesses prove to be common, they are refreshed outside the frames.
+        sentTypeNames.clear();
+        earlierRoundCount = countCountingRounds(coordinator);
       }
     }
 
-    assertThat(searches.getStatistics().getExactRoundCount()).isGreaterThan(1);
-    assertThat(sentTypeNames.elementSet()).noneMatch(name -> name.startsWith("statistics.count"));
+    assertThat(countCountingRounds(coordinator)).isGreaterThan(earlierRoundCount + 1);
+    assertThat(sentTypeNames.elementSet())
+        .noneMatch(name -> name.matches("statistics.(count|estimate).*"));
   }
 
   static LongStream listSeeds() {
@@ -258,6 +301,10 @@ final class FrameScenarioTest {
     }
     simulator.waitUntil(() -> roundTripCounts.size() == searchCount);
     return roundTripCounts;
+  }
+
+  private static long countCountingRounds(SimulatedNode node) {
+    return node.getClusterNode().getSearchService().getStatistics().getExactRoundCount();
   }
 
   private int countMessages(String prefix) {

@@ -66,6 +66,8 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** How often the statistics proved wrong. */
   private int repeatCount;
 
+  private boolean hasRefreshedHints;
+
   /** Set once an attempt has found percentiles whose ranks need a sample. */
   private boolean samplesValues;
 
@@ -237,10 +239,25 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     boolean isGuessAllowed = guessed != null && !guessed.isExpensive();
     boolean isOnlyIndex = resolvedIndices.size() == 1;
     // The only shard of a search scores with its own counts, whatever the guess.
+    boolean needsNoGuess = isOnlyIndex && plan.routes().size() == 1;
+    if (guess != null
+        && isGuessAllowed
+        && isOnlyIndex
+        && !needsNoGuess
+        && !hasRefreshedHints
+        && service.getHints().isWorthRefreshing(index.id(), guess)) {
+      hasRefreshedHints = true;
+      return statistics
+          .refreshHints(scope, plan, keys, guess)
+          .thenCompose(
+              _ -> {
+                scope.discardReplies();
+                return prepareIndex(scope, plan, indexSearch);
+              });
+    }
     if (guessed != null
         && isGuessAllowed
-        && ((isOnlyIndex && plan.routes().size() == 1)
-            || service.getHints().isLikelyRight(index.id(), guessed.statistics()))) {
+        && (needsNoGuess || service.getHints().isLikelyRight(index.id(), guessed.statistics()))) {
       return completedFuture(guessed);
     }
     CompletableFuture<SearchStatistics> counted =

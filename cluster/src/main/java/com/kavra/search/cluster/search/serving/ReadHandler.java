@@ -27,6 +27,14 @@ public interface ReadHandler<Q, R> {
     return isSheddable(body) && isShapeRefused.test(computeShape(body));
   }
 
+  /**
+   * Returns false if the result is only a hint. The read then skips the barrier of each replica
+   * whose newest snapshot has all its partitions, and may miss acknowledged writes.
+   */
+  default boolean needsBarrier() {
+    return true;
+  }
+
   /** Returns the number of searches that {@code body} carries. */
   default int countSearches(Q body) {
     return 1;

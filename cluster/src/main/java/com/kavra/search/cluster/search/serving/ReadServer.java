@@ -226,7 +226,12 @@ public final class ReadServer {
           List<CompletableFuture<BarrierOutcome>> barriers =
               new ArrayList<>(request.targets().size());
           for (ShardTarget target : request.targets()) {
-            barriers.add(passBarrier(target, sender, planningId, request.requestId()));
+            ReadableReplica covering =
+                handler.needsBarrier() ? null : findCoveringReplica(request, target);
+            barriers.add(
+                covering != null
+                    ? CompletableFuture.completedFuture(new BarrierOutcome(covering, ""))
+                    : passBarrier(target, sender, planningId, request.requestId()));
           }
           int taskCount = barriers.size() * handler.countSearches(request.body());
           scheduler.addPendingTasks(taskCount);
@@ -306,6 +311,36 @@ public final class ReadServer {
     ReadableReplica replica = replicas.findReplica(message.shardId());
     if (replica != null) {
       barrierTracker.awaitBarrier(replica, sender, message.requestId(), message.requestId());
+    }
+  }
+
+  /**
+   * Returns the replica of {@code target} if its newest snapshot answers all of it. A refusal or a
+   * redirect must follow a barrier, or a replica that lags could give it for ever.
+   */
+  private @Nullable ReadableReplica findCoveringReplica(
+      ReadRequest<?> request, ShardTarget target) {
+    ReadableReplica replica = replicas.findReplica(target.shardId());
+    if (replica == null) {
+      return null;
+    }
+    ShardSnapshot snapshot;
+    try {
+      snapshot = replica.acquireSnapshot();
+    } catch (ReadBarrierException _) {
+      return null;
+    }
+    try {
+      return !snapshot.servingState().isSuspended()
+              && snapshot.schema().epoch() >= request.schemaEpoch()
+              && coverResolver
+                  .resolve(snapshot.partitions(), target, request.newestGeneration())
+                  .cover()
+                  .isComplete()
+          ? replica
+          : null;
+    } finally {
+      snapshot.release();
     }
   }
 

@@ -22,7 +22,21 @@ final class GuessOutcomes {
   /** A wrong guess costs a round of queries, and counting first costs about half of one. */
   private static final int MAX_GUESSED_RATE = CERTAIN_RATE / 2;
 
+  /** A class that is wrong more often is unreliable. */
+  private static final int MAX_RELIABLE_RATE = CERTAIN_RATE / 8;
+
+  /**
+   * A refresh sends messages of its own. If more guesses than this are unreliable, they count in
+   * frames, which takes longer and far less CPU time.
+   */
+  private static final double MAX_REFRESHED_SHARE = 0.125;
+
+  private static final double SHARE_WEIGHT = 1.0 / 256;
+
   private final int[] wrongRates = new int[MISSING_HINT_CLASS + 1];
+
+  /** The share of the recent guesses whose class was unreliable. */
+  private volatile double unreliableShare;
 
   /** Returns the risk of one hint. Those of a guess add up. */
   static double computeRisk(long value, int ageTicks, boolean isRounded) {
@@ -38,8 +52,16 @@ final class GuessOutcomes {
     return wrongRates[riskClass] <= MAX_GUESSED_RATE;
   }
 
+  boolean isWorthRefreshing(int riskClass) {
+    return wrongRates[riskClass] > MAX_RELIABLE_RATE && unreliableShare <= MAX_REFRESHED_SHARE;
+  }
+
   void recordOutcome(int riskClass, boolean wasRight) {
     int rate = wrongRates[riskClass];
+    double share = unreliableShare;
+    if (rate > MAX_RELIABLE_RATE || share > SHARE_WEIGHT) {
+      unreliableShare = share + ((rate > MAX_RELIABLE_RATE ? 1 : 0) - share) * SHARE_WEIGHT;
+    }
     int newRate = rate + (((wasRight ? 0 : CERTAIN_RATE) - rate) >> WEIGHT_SHIFT);
     // Most outcomes leave a rate of 0, and a store would take the cache line from all other cores.
     if (newRate != rate) {

@@ -1,6 +1,9 @@
 package com.kavra.search.cluster.search.statistics;
 
 import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.serving.ShardView;
+import com.kavra.search.engine.search.ResumableTask;
+import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.statistics.CountRounding;
 import com.kavra.search.engine.search.statistics.CountTable;
@@ -32,6 +35,18 @@ public record ShardCounts(
                   ReadMessages.COUNTS_CODEC.read(reader),
                   reader.readNullable(CountTable.CODEC::read),
                   reader.readBoolean()));
+
+  static ResumableTask<ShardCounts> startCounting(
+      SnapshotSearcher searcher, List<StatisticsKey> keys, ShardView view, boolean isWholeIndex) {
+    return searcher
+        .startCounts(keys, view.snapshot().engine(), view.getPartitionFilter())
+        .mapResult(
+            counts ->
+                new ShardCounts(
+                    counts.values(),
+                    counts.fuzzyTerms() == CountTable.EMPTY ? null : counts.fuzzyTerms(),
+                    isWholeIndex));
+  }
 
   public long estimateMemoryBytes() {
     return (long) Long.BYTES * values.length

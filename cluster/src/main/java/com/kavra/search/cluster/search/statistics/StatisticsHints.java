@@ -123,6 +123,12 @@ public final class StatisticsHints {
     return outcomes == null || outcomes.isLikelyRight(guess.riskClass());
   }
 
+  /** Returns whether to call {@link StatisticsService#refreshHints} before using {@code guess}. */
+  public boolean isWorthRefreshing(IndexId indexId, SearchStatistics guess) {
+    GuessOutcomes outcomes = outcomesByIndex.get(indexId);
+    return outcomes != null && outcomes.isWorthRefreshing(guess.riskClass());
+  }
+
   /**
    * Records the true, rounded {@code values} of {@code keys}.
    *
@@ -203,14 +209,7 @@ public final class StatisticsHints {
    */
   public ResumableTask<ShardCounts> startCounts(
       List<StatisticsKey> keys, ShardView view, boolean isWholeIndex) {
-    return searcher
-        .startCounts(keys, view.snapshot().engine(), view.getPartitionFilter())
-        .mapResult(
-            counts ->
-                new ShardCounts(
-                    counts.values(),
-                    counts.fuzzyTerms() == CountTable.EMPTY ? null : counts.fuzzyTerms(),
-                    isWholeIndex));
+    return ShardCounts.startCounting(searcher, keys, view, isWholeIndex);
   }
 
   /**

@@ -58,6 +58,18 @@ final class StatisticsReads {
                           reader.readList(ShardProgress.CODEC::read),
                           CountTable.CODEC.read(reader))));
 
+  /** Answered without a barrier, with the counts of each snapshot. Needs feature version 6. */
+  private static final MessageType<
+          ReadRequest<List<StatisticsKey>>, ReadResponse<List<ShardCounts>>>
+      ESTIMATE_KEYS =
+          ReadMessages.createReadType(
+              "statistics.estimate_keys",
+              Lane.INTERACTIVE,
+              KEYS_CODEC,
+              Codec.of(
+                  (writer, counts) -> writer.writeList(counts, ShardCounts.CODEC::write),
+                  reader -> reader.readList(ShardCounts.CODEC::read)));
+
   record CountReply(List<ShardProgress> shards, CountTable table) {}
 
   /** The exact values of some keys, and the state in which they were counted. */
@@ -71,6 +83,7 @@ final class StatisticsReads {
     this.searcher = searcher;
     server.register(COUNT_KEYS, new CountKeysHandler());
     server.register(COUNT_KEYS_WITH_PROGRESS, new CountWithProgressHandler());
+    server.register(ESTIMATE_KEYS, new EstimateHandler());
   }
 
   void registerPointsInTime(ReadServer server, ViewSource source) {
@@ -108,6 +121,15 @@ final class StatisticsReads {
     countRoundCount.increment();
   }
 
+  /** Returns the counts of {@code keys} on replicas that may lack the latest writes. */
+  CompletableFuture<List<ShardCounts>> estimateKeys(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys) {
+    countRoundCount.increment();
+    return scope
+        .readPartitions(plan, new ReadOperation<>(ESTIMATE_KEYS, _ -> keys))
+        .thenApply(replies -> replies.stream().flatMap(reply -> reply.body().stream()).toList());
+  }
+
   /** Returns how often the keys of a search were counted outside a point in time. */
   long getCountRoundCount() {
     return countRoundCount.sum();
@@ -127,17 +149,37 @@ final class StatisticsReads {
                     replies.stream().map(NodeReply::body).toList(), scope::submitTask));
   }
 
-  private final class CountKeysHandler implements ReadHandler<List<StatisticsKey>, CountTable> {
+  /** What the reads of keys have in common. */
+  private interface KeysHandler<R> extends ReadHandler<List<StatisticsKey>, R> {
     @Override
-    public boolean precedesQuery() {
+    default boolean precedesQuery() {
       return true;
     }
 
     @Override
-    public int computeShape(List<StatisticsKey> keys) {
+    default int computeShape(List<StatisticsKey> keys) {
       return keys.stream().mapToInt(key -> key.kind().name().hashCode()).sum();
     }
+  }
 
+  private final class EstimateHandler implements KeysHandler<List<ShardCounts>> {
+    @Override
+    public boolean needsBarrier() {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<List<ShardCounts>> executeRead(
+        ActiveRead read, List<StatisticsKey> keys) {
+      return read.submitTaskForEachView(
+          SearchClass.SIMPLE,
+          viewIndex ->
+              ShardCounts.startCounting(
+                  searcher, keys, read.getViews().get(viewIndex), /* isWholeIndex= */ false));
+    }
+  }
+
+  private final class CountKeysHandler implements KeysHandler<CountTable> {
     @Override
     public CompletableFuture<CountTable> executeRead(ActiveRead read, List<StatisticsKey> keys) {
       return read.submitTaskForEachView(
@@ -157,19 +199,8 @@ final class StatisticsReads {
     }
   }
 
-  private final class CountWithProgressHandler
-      implements ReadHandler<List<StatisticsKey>, CountReply> {
+  private final class CountWithProgressHandler implements KeysHandler<CountReply> {
     private final CountKeysHandler countHandler = new CountKeysHandler();
-
-    @Override
-    public boolean precedesQuery() {
-      return true;
-    }
-
-    @Override
-    public int computeShape(List<StatisticsKey> keys) {
-      return countHandler.computeShape(keys);
-    }
 
     @Override
     public CompletableFuture<CountReply> executeRead(ActiveRead read, List<StatisticsKey> keys) {

@@ -106,6 +106,17 @@ public final class StatisticsService {
   }
 
   /**
+   * Replaces the hints of {@code guess} by counts that need no barrier and no frame. That takes one
+   * round trip, which is a fraction of a counting round, and the query still verifies the result.
+   */
+  public CompletableFuture<?> refreshHints(
+      ReadScope scope, ReadPlan plan, List<StatisticsKey> keys, SearchStatistics guess) {
+    return reads
+        .estimateKeys(scope, plan, keys)
+        .thenCompose(counts -> hints.verifyGuess(scope, plan.index().id(), keys, guess, counts));
+  }
+
+  /**
    * Returns for each of {@code plans} the values of its keys, summed over the indices that need the
    * same key.
    *

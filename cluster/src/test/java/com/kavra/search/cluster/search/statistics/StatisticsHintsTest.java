@@ -48,6 +48,21 @@ final class StatisticsHintsTest {
   }
 
   @Test
+  void unreliableGuessesAreRefreshedOnlyWhileTheyAreFew() {
+    for (int number = 0; number < 1_000; number++) {
+      countTerm(number % 20 == 0 ? "rare-" + number : "common", 7);
+    }
+    assertThat(isWorthRefreshing("new")).isTrue();
+    assertThat(isWorthRefreshing("common")).isFalse();
+
+    for (int number = 0; number < 1_000; number++) {
+      countTerm(number % 3 == 0 ? "other-" + number : "common", 7);
+    }
+
+    assertThat(isWorthRefreshing("new")).isFalse();
+  }
+
+  @Test
   void onlyTheCountsThatChangeBetweenSearchesAreCountedFirst() {
     for (int second = 0; second < 30; second++) {
       countTerm("rare", 100 + second);
@@ -161,6 +176,10 @@ final class StatisticsHintsTest {
 
   private long guessFrequency(String term) {
     return hints.guessStatistics(INDEX_ID, listKeys(term)).values()[2];
+  }
+
+  private boolean isWorthRefreshing(String term) {
+    return hints.isWorthRefreshing(INDEX_ID, hints.guessStatistics(INDEX_ID, listKeys(term)));
   }
 
   private boolean isLikelyRight(String term) {
