@@ -55,6 +55,8 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Statistics as a function of the documents](statistics-of-the-documents.md)
 - [A table of live term counts on each replica](live-counts.md)
 - [Guessing the statistics of a search](guessed-statistics.md)
+- [Frames: a search as one batched round](frames.md)
+- [Routing by measured speed](replica-weights.md)
 - [Fan-out and exact cover](fan-out.md)
 - [Three round trips for a two-wave search](round-trips.md)
 - [Point in time](point-in-time.md)

@@ -138,13 +138,13 @@ bin/kavra bench node --dir DIRECTORY --listings 42000000 --heap 20g --cores 0-23
 ```
 
 It starts one node on hard links to the shard that `bench shard --shards 13` loads, and sends it the transport messages of 39
-other nodes, open-loop and without retries. `--home` measures another release under the same generator, which needs 48 bytes of
-heap for each listing. Load the directory with that release; 0.3.0 also splits a shard of over 50 GB.
+other nodes, open-loop and without retries. `--home` measures another build of feature version 6 under the same generator, which needs 48 bytes of
+heap for each listing. Load the directory with that build.
  `--evicted-source-share` evicts that share of the source files from the page cache every second.
 
 | Cost of a real node | In the benchmark |
 |---|---|
-| Queries, extensions and fetches | From 39 connections, drawn as above |
+| Frames, with their counts and documents; extensions and fetches | From 39 connections, at the shortest tick of a busy coordinator, drawn as above. No guess is wrong. |
 | Updates | In batches of 7 from 39 sessions. The node leads the shard, and syncs its log. |
 | Replication and read barriers | With two real voters. They hold only the listings that the run creates, so they apply entries sooner than full ones. |
 | Flushes, merges, checkpoints | As the updates cause them |
@@ -152,7 +152,7 @@ heap for each listing. Load the directory with that release; 0.3.0 also splits a
 | Network delay, TLS, probes of slow sub-requests, new statistics | Absent |
 | The cache hits that choosing a replica by the search's words adds | Absent |
 
-A row covers one window. Latencies are in milliseconds from the scheduled arrival to the last reply, and include up to 1 ms
+A row covers one window. Latencies are in milliseconds from the scheduled arrival to the last reply, and include the wait for a frame and up to 1 ms
 before each message, because the generator sends as often as a busy node. `CPU us` is the whole process's time for each
 sub-request, and `pause` its longest safepoint. Flushes and merges are inferred from one sample a second. The hits of one search in
 16 are [checked](#answer-checks), and a read-after-write probe follows one batch in 32; rankings and totals are not compared with

@@ -1,6 +1,6 @@
 # Search across shards
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+As of release 0.6.0, with figures of 0.4.0. [The manual](../../docs/README.md) has the summary.
 
 Any node coordinates any search, count or GET. The answer includes every write that was acknowledged
 before the request arrived, and covers each partition exactly once. Otherwise the request fails with
@@ -13,8 +13,8 @@ before the request arrived, and covers each partition exactly once. Otherwise th
    and gets 503 without a majority of that group.
 2. **Classify.** An expensive search waits for a permit ([scheduling](../../docs/internals/admission.md)).
 3. **Query.** One replica of each shard is chosen: on a node that the search visits anyway, else on this
-   node, else the one that the search's words hash to, unless another is less loaded or faster to reach. From eight shards on, a
-   coordinator prefers one fixed replica of each, so that its searches share packets and barriers. Each node gets one
+   node, else the one that the search's words hash to, unless another is less loaded or faster to reach. For a [frame](../frames.md), and from eight shards on, a
+   coordinator prefers one fixed replica of each, as long as that is [not slow](../replica-weights.md). Each node gets one
    sub-request, with the compiled plan. Each replica passes its read barrier and searches one snapshot, which
    the node keeps. An expensive search runs on at most two nodes of one host at a time.
 4. **Merge.** A node that was asked for too little is asked again, on the same snapshots.
@@ -30,14 +30,15 @@ verifies each of these guesses, so they never change an answer.
 |---|---|---|
 | Fewer hits | 4 | Searches without aggregations or `collapse` |
 | A share of the count limit | 255 of 10,000 | The same |
-| A threshold from a first wave, which searches one shard in eight, the coordinator's own among them | The wave's 8th hit | Costly searches of 9 or more shards, of 4 million documents each on average |
-| Documents with the reply | All 4, but after a first wave only those up to that wave's 5th hit | First pages of small, cached documents, without highlighting, from small shards or in waves |
+| A threshold from a first wave, which searches one shard in eight, the coordinator's own among them | The wave's 8th hit | Before feature version 6: costly searches of 9 or more shards, of 4 million documents each on average |
+| Documents with the reply | The first 3, but after a first wave only those up to that wave's 5th hit | First pages of small documents, without highlighting. While the node's disk has a backlog, only cached documents. |
 
 Between 2 and 3% of the benchmark's searches over 16 shards ask a node again.
 
-A two-wave search of up to 15 shards takes two round trips: the barrier of the coordinator's own replica, and the second wave, whose barriers ran meanwhile. A replica may use the barrier of
+From feature version 6 on, a search takes two round trips: its query, and the barrier inside it.
+Before that, a two-wave search of up to 15 shards takes two round trips: the barrier of the coordinator's own replica, and the second wave, whose barriers ran meanwhile. A replica may use the barrier of
 any request that the coordinator sent after it planned the wave, so under load that costs no message ([journal](../round-trips.md)).
-A first wave that includes another node adds a round trip. So does a fetch, which about one search in ten needs, and any whose sources are on disk.
+A first wave that includes another node adds a round trip. So does a fetch, which about one search in ten needs.
 
 A node that receives 500 sub-requests a second polls its connections every millisecond. On one machine with twelve 2-core nodes and
 4 shards, that saves a third of the CPU and adds 5 ms to a search and 7 ms to a write ([journal](../transport.md)).
@@ -84,7 +85,7 @@ node, and hedges only if the node is silent or its replica is still behind. On a
 node costs the searches in flight about 20 ms; later ones avoid it until it answers a probe.
 
 A search of four or more sub-requests also hedges a straggler: one of the last eighth that takes half as long
-again as the others. A search over eight or more shards asks an overloaded node to queue it for up to 250 ms
+again as the others, unless the other replicas are slow too. A frame is hedged as a whole. A search over eight or more shards asks an overloaded node to queue it for up to 250 ms
 before it fails with 429. Each of the two is limited to 5% of a coordinator's sub-requests.
 
 A node whose search workers have taken no task for 2 s refuses sub-requests, and those that it holds go to other replicas.

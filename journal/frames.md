@@ -1,0 +1,65 @@
+# Frames: a search as one batched round
+
+## The problem
+
+At full size, release 0.5.0 made 117 sub-requests in three rounds for a search, which took 175 ms. Its slowest query ran for 0.2 ms.
+A serving node spent 92 µs on a sub-request outside counting, query and fetch, with no dominant part. The test network saturated between
+13,000 and 26,000 messages a second for each sender, and its tunnel took CPU time for every packet.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A tick in front of the existing sub-requests | Gained 5% in a prototype. Packets are shared, and nothing else. |
+| A separate fast path: one task for a frame, merging into primitive arrays, and a fallback for every exception | 13 to 15 µs a sub-request in a prototype with 7.5 searches a frame, against 37 with one. It had no writes, memory accounts, time slices or hedges. |
+| **A frame is an ordinary read whose body is a list of queries** | Chosen |
+
+The fast path would have needed its own hedging, failover, redirects, fences, leases, schema epochs and crash limits, which is where the
+bugs of earlier releases were. As an ordinary read, a frame gets all of those from one `FanOut` and one `ReadServer`, at the cost of one search.
+
+## The design
+
+- **Sending** (`FrameBatcher`, `FrameRead`). A frame has a `ReadScope` of its own. It is sealed after all its searches began, and its barrier begins after it
+  arrives, so I5 holds. Each search takes its item from the replies that the frame accepted, so it has the frame's exact cover (I6).
+  The snapshots stay pinned until the last search ends. Items are encoded once for all peers. Only one in eight has its JSON, for the samples that warm other nodes up.
+- **Ids.** Request ids are multiples of 32, and the 31 ids after that of a frame name its items. So fetches, probes and releases use the
+  existing messages, and a node registers one read for a frame.
+- **Serving** (`FrameExecution`). One barrier, snapshot, cover and reply serve the frame. Each item has its own memory account and task.
+- **Slow items** are left out of the reply and keep running. A follow-up asks for the result, and races a search of another replica like any fetch.
+  Results beyond 256 KB take the same way, so a large reply is charged to its own search.
+- **Failures.** An item that fails on one replica only is searched again alone. A node that sheds only costly shapes refuses those items, and serves the rest.
+  A frame that ends two nodes fails all its searches with 429, as the searches that ran beside a fatal one did before.
+
+### One task for each item
+
+The plan was one task for a frame. A task for each item keeps the cost levels, the measured cost of each shape, the overrun monitor and
+parallel execution exactly as they were. With one task, an item that does not yield would hold up all others, and a flood of costly shapes would be invisible to admission.
+In a profile of a node with 1M listings, the scheduler's own code was 1.3 units beside 14.2 for the leaf search.
+On 40 machines with 36M listings a shard, all of a worker's time outside the tasks' work was 6% of the node, against 42% for the leaf search.
+Merging was under 1% of a coordinator, so it still uses objects.
+
+### The tick
+
+A tick that is derived from the arrival rate collapses under a few closed-loop clients: each wait lowers the rate, which lengthens the tick. So the batcher is
+clocked by its replies, like Nagle's algorithm. A search leaves at once if the previous batch has ended, and a batch of one is sent as a plain query.
+
+| Bound | Reason |
+|---|---|
+| At least 0.3 ms for each shard, while searches wait | A fast network would otherwise keep frames small until the CPU is full |
+| At most 8 ms | A slow search must not hold up later ones |
+| A quarter of the median round, from 32 ms on and up to 20 ms | At 10,000 searches a second on 40 machines, a frame had 2 items and a round took 68 ms. The slow machines spent four fifths of their CPU time outside the search workers. |
+
+## What was wrong at first
+
+| Found | Change |
+|---|---|
+| On 12 nodes with 2M listings, 30% of the searches counted first, because small counts are not rounded. Those unbatched rounds were 60% of the sub-requests. | A counting round is an item in the frames of queries (`FramedCount`) |
+| On 40 machines whose page cache lacked 15% of the files, 67% of the searches fetched. A reply stopped at its first uncached document. Follow-ups were 57,000 of 90,000 messages a second, and `mincore` 3.4% of the CPU time. | A reply reads its candidates from the disk, unless 24 batches are pending there. That is about three times the reads. |
+| An item was deferred after 4 ms without progress, which a stolen core or a disk read also causes | After 3 ms only if it has needed three time slices, and otherwise after 16 ms |
+| An admitted item was dropped after 50 ms in the queue, which failed a search that 13 other shards had run | It waits for up to 250 ms |
+| A wide read preferred its fixed replica even to the coordinator's own. The first wave had hidden that. | The coordinator's own replica is the usual one |
+
+## Tests
+
+`FrameTest` covers slow, failed, refused, cancelled and hedged items, and moves. `FrameScenarioTest` runs bursts under random faults with the invariant checkers, and counts
+the round trips, messages and tasks of a search of 13 shards.

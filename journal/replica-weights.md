@@ -1,0 +1,38 @@
+# Routing by measured speed
+
+## The problem
+
+At full size, about ten of 159 machines always lacked part of their cores. A coordinator kept to one replica of each shard until that reported a queue of 5 ms more than
+another, and then moved its whole share away for 250 ms. All coordinators saw the same report. A slow barrier did not count at all.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Weights from the CPU time that a node loses | Misses the barrier, the disk and the network. `SlowNodeDetector` keeps that role for the worst nodes. |
+| Raising and lowering a share step by step | Not built. When all copies of a shard are slow, all shares fall to their minimum, and the differences are lost. |
+| **A weight that is a function of the relative latency** | Chosen |
+
+## The design
+
+The replies to one frame carry the same work, so their median is a free baseline. A sample is a node's round trip divided by that median, with 2 ms added to both and at most 5.
+The weight is 1 up to a mean ratio of 1.3, and falls with the fourth power beyond it, to 0.5%. The usual replica gets a frame with the probability of its weight
+relative to the best of the shard. The other replicas share the rest by their weights. A node thus settles at the load under which it is nearly as fast as the others.
+A sample after a long interval counts for more, so a node with few frames recovers within seconds.
+
+A straggler is not hedged to a node whose mean ratio is over 2. On 40 machines, most hedges had gone to an equally slow copy.
+
+## Results
+
+`ReplicaWeightTest` simulates three shards of two replicas, each with one worker that is 70% busy. Its nodes report no queue delay, so the old rule acts only on outstanding requests and stragglers.
+
+| Case | Without weights: share of the slow node, p99 | With weights |
+|---|---|---|
+| Healthy | 100%, 13 ms | 100%, 13 ms |
+| One node at half speed | 78%, 291 ms | 37%, 25 ms |
+| One node whose barrier takes 30 ms | 29%, 43 ms | 0.8%, 32 ms |
+
+## Limits
+
+Routing cannot help a shard whose copies are all slow. On 40 machines one shard had three such copies, and set the pace of nearly every search. That needs a search replica on another machine.
+Fan-outs of fewer than three nodes give no samples.
