@@ -104,8 +104,12 @@ final class CooccurrenceTaskTest {
     assertThat(readFileIds(single)).containsKey(SINGLE_FILE_NAME).doesNotContainKey(FILE_NAME);
     assertThat(sumCooccurrenceBytes(single)).isBetween(budgetBytes * 4 / 5, budgetBytes);
 
+    fillSpace(requiredBytes + budgetBytes * 11 / 10, /* minutes= */ 1);
+    assertThat(readFileIds(fillSpace(requiredBytes + budgetBytes * 11 / 10, /* minutes= */ 10)))
+        .isEqualTo(readFileIds(single));
+
     harness.setSchema(harness.getSchema().withFeatureVersion(FeatureVersion.V6));
-    Path converted = fillSpace(requiredBytes + 3 * budgetBytes / 2, /* minutes= */ 1);
+    Path converted = fillSpace(requiredBytes + 3 * budgetBytes / 2, /* minutes= */ 11);
 
     assertThat(readFileIds(converted))
         .containsKey(FILE_NAME)

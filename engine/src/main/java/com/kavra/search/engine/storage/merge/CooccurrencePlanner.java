@@ -9,6 +9,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.Cost;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
+import com.kavra.search.engine.storage.state.SegmentFileTotals;
 import com.kavra.search.engine.storage.state.SegmentFileTotals.Sizes;
 import java.util.List;
 import java.util.Optional;
@@ -212,9 +213,10 @@ final class CooccurrencePlanner {
     isShrinkDue = false;
   }
 
+  /** A single file cannot shrink, so only a rewrite removes it. */
   private boolean exceedsTarget(OpenLeaf leaf) {
     long byteCount = getSegment(leaf).getCooccurrenceBytes();
-    return byteCount > 0
+    return getSegment(leaf).getCooccurrences().findFormat() == CooccurrenceFormat.PARTS
         && (double) byteCount > MAX_TARGET_RATIO * (double) computeGenerousTarget(leaf);
   }
 
@@ -225,8 +227,16 @@ final class CooccurrencePlanner {
   }
 
   private long computeTargetBytes(long ownFullBytes, FreeDisk space) {
-    double share = budget.computeCooccurrenceShare(ownFullBytes, space, requestNanos != null);
-    return (long) ((double) ownFullBytes * share);
+    SegmentFileTotals totals = budget.getFileTotals();
+    long limitBytes = budget.computeCooccurrenceDiskBytes(space) / (requestNanos == null ? 1 : 2);
+    // The single file takes as much memory as in the releases that wrote it.
+    if (CooccurrenceFormat.findFormat(context.getFeatureVersion()) == CooccurrenceFormat.PARTS) {
+      limitBytes = Math.min(limitBytes, totals.computeCooccurrenceLimit());
+    }
+    long fullBytes = Math.max(ownFullBytes, totals.getSizes().fullCooccurrenceBytes());
+    return limitBytes >= fullBytes
+        ? ownFullBytes
+        : (long) ((double) ownFullBytes * (double) limitBytes / (double) fullBytes);
   }
 
   /** Returns the most bytes that are worth writing for the segment of {@code leaf}. */

@@ -162,25 +162,12 @@ public final class MergeBudget {
     return fileTotals;
   }
 
-  /**
-   * Returns the share of their full size, at least {@code minFullBytes}, that the node's
-   * co-occurrence files may have on the disk and in the page cache.
-   *
-   * @param isSpaceRequested whether a move waits for disk space, of which they then get half
-   */
-  public double computeCooccurrenceShare(
-      long minFullBytes, FreeDisk disk, boolean isSpaceRequested) {
-    SegmentFileTotals.Sizes sizes = fileTotals.getSizes();
-    long diskBytes =
-        computeAvailableDiskBytes(
-            disk.addBytes(sizes.cooccurrenceBytes()),
-            /* reservedBytes= */ 0,
-            COOCCURRENCE_HEADROOM_DIVISOR);
-    long limitBytes =
-        Math.min(
-            isSpaceRequested ? diskBytes / 2 : diskBytes, fileTotals.computeCooccurrenceLimit());
-    long fullBytes = Math.max(minFullBytes, sizes.fullCooccurrenceBytes());
-    return limitBytes >= fullBytes ? 1 : (double) limitBytes / (double) fullBytes;
+  /** Returns the disk space that the node's co-occurrence files may take together. */
+  public long computeCooccurrenceDiskBytes(FreeDisk disk) {
+    return computeAvailableDiskBytes(
+        disk.addBytes(fileTotals.getSizes().cooccurrenceBytes()),
+        /* reservedBytes= */ 0,
+        COOCCURRENCE_HEADROOM_DIVISOR);
   }
 
   /** Returns what one more merge may take. It never makes the node refuse writes. */

@@ -62,7 +62,7 @@ public final class SegmentFileTotals {
    * since a few percent of uncached ones make most searches wait for the disk. The further the
    * sources are from fitting anyway, the less those keep.
    */
-  long computeCooccurrenceLimit() {
+  public long computeCooccurrenceLimit() {
     Sizes sizes = getSizes();
     long availableBytes = pageCacheBytes - sizes.indexBytes;
     long spareBytes = availableBytes - sizes.sourceBytes;
