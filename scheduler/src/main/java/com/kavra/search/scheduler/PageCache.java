@@ -43,8 +43,8 @@ public final class PageCache {
   /** Above the share of free memory at which the kernel starts to evict. */
   private static final double MIN_FREE_SHARE = 0.08;
 
-  /** The share of the memory that the kernel, the JVM beside its heap, and the logs take. */
-  private static final double OVERHEAD_SHARE = 0.06;
+  /** The share of the memory that the kernel, the JVM beside its heap, logs and columns take. */
+  private static final double OVERHEAD_SHARE = 0.1;
 
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
