@@ -48,7 +48,7 @@ final class LiveCountsTest {
     harness =
         new EngineHarness(
             directory,
-            EngineHarness.createSettings(200),
+            EngineHarness.createSettings(200).withMaxDocumentMemoryBytes(1 << 19),
             EngineHarness.parseSchema(
                 """
             {"properties": {"title": {"type": "text"}, "popularity": {"type": "rank_feature"},
@@ -137,6 +137,25 @@ final class LiveCountsTest {
 
     assertThat(account.getUsedBytes()).isLessThan(fullBytes);
     assertThat(countLeafReads(KEYS.subList(0, 3), ALL_PARTITIONS)).isZero();
+  }
+
+  /** The title alone is small enough to analyze again, and has its full length in the index. */
+  @Test
+  void removalSubtractsNoTermOfAnOmittedField() {
+    addDocuments(10);
+    List<StatisticsKey> titleKeys = KEYS.subList(0, 3);
+    countLeafReads(titleKeys, ALL_PARTITIONS);
+    String source =
+        "{\"title\": \"%s\", \"offers\": {\"note\": \"%s\"}}"
+            .formatted("oak ".repeat(40_000), "a ".repeat(30_000));
+    harness.index("large", source);
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThat(snapshot.getIncompleteDocumentIds()).containsExactly("large");
+    snapshot.release();
+
+    harness.apply(EngineHarness.createDelete("large"));
+
+    assertThat(countLeafReads(titleKeys, ALL_PARTITIONS)).isPositive();
   }
 
   private void addDocuments(int count) {
