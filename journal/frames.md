@@ -49,6 +49,19 @@ clocked by its replies, like Nagle's algorithm. A search leaves at once if the p
 | At most 8 ms | A slow search must not hold up later ones |
 | A quarter of the median round, from 32 ms on and up to 20 ms | At 10,000 searches a second on 40 machines, a frame had 2 items and a round took 68 ms. The slow machines spent four fifths of their CPU time outside the search workers. |
 
+### No probe for a threshold
+
+Frames replace the first wave, which cost a round trip. The plan was to get its threshold from a search of the coordinator's own replica during the tick.
+With the flat executor a threshold gains nothing, since that already visits the best candidates first. So the probe was not built.
+The table has the mean CPU µs of 24,000 searches of the main mix on a shard of 38M listings, in two warm passes on a busy machine. A hit of the same shard stood for the threshold.
+
+| As one of | Without a threshold | With it | The probe itself, once for each search |
+|---|---|---|---|
+| 14 shards | 98; 113 | 103; 103 | 77; 73 |
+| 53 shards | 90; 95 | 91; 98 | 70; 73 |
+
+By the binomial distribution, a threshold would still cut the documents of a reply by about a quarter, and make 5 to 10% more searches fetch.
+
 ## What was wrong at first
 
 | Found | Change |

@@ -22,6 +22,10 @@ A sample after a long interval counts for more, so a node with few frames recove
 
 A straggler is not hedged to a node whose mean ratio is over 2. On 40 machines, most hedges had gone to an equally slow copy.
 
+A node that has left service as slow reports a serving share of 1%, where a cold or stopping one reports 0. Its frames are divided among the other replicas by weight.
+Once the best of those has less than half its weight, the slow node is drawn again. On 40 machines, two healthy copies beside such a node had
+under one idle core and queues of 21 ms, and were the slowest shard of half of the searches.
+
 ## Results
 
 `ReplicaWeightTest` simulates three shards of two replicas, each with one worker that is 70% busy. Its nodes report no queue delay, so the old rule acts only on outstanding requests and stragglers.
@@ -31,6 +35,7 @@ A straggler is not hedged to a node whose mean ratio is over 2. On 40 machines, 
 | Healthy | 100%, 13 ms | 100%, 13 ms |
 | One node at half speed | 78%, 291 ms | 37%, 25 ms |
 | One node whose barrier takes 30 ms | 29%, 43 ms | 0.8%, 32 ms |
+| One node out of service at half speed, and its peer at 120% of its capacity | Not run | 43%, 43 ms |
 
 ## Limits
 

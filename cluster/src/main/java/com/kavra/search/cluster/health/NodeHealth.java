@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.health;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -112,7 +113,9 @@ public final class NodeHealth {
   }
 
   private synchronized void applyCondition() {
-    setServingShare.accept(isSlow || isStopping ? 0 : (double) rampStep / RAMP_STEP_COUNT);
+    double share = isStopping ? 0 : (double) rampStep / RAMP_STEP_COUNT;
+    setServingShare.accept(
+        isSlow ? Math.min(share, ReadMessages.SLOW_NODE_PERCENT / 100.0) : share);
     setFitToLead.accept(getCondition() == NodeCondition.HEALTHY);
   }
 }

@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -181,7 +182,13 @@ final class PeerState {
    * gets none before its first report.
    */
   boolean isCold(boolean isSearchReplica) {
-    return servingPercent == 0 || (servingPercent == UNKNOWN_PERCENT && isSearchReplica);
+    return servingPercent == 0
+        || isExcludedAsSlow()
+        || (servingPercent == UNKNOWN_PERCENT && isSearchReplica);
+  }
+
+  boolean isExcludedAsSlow() {
+    return servingPercent == ReadMessages.SLOW_NODE_PERCENT;
   }
 
   /** Returns whether the caller should ask this cold node for its serving percent. */

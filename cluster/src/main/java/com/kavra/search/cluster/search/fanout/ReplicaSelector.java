@@ -62,6 +62,12 @@ final class ReplicaSelector {
    */
   private static final int REMOTE_SAMPLE_PERIOD = 256;
 
+  /**
+   * Once the best replica in service has less than this weight, those that have left as slow serve
+   * again.
+   */
+  private static final double MAX_OVERLOADED_WEIGHT = 0.5;
+
   private static final int DEFAULT_COPY_COUNT = 3;
   private static final int MEAN_TRANSIT_SAMPLE_COUNT = 256;
   private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -111,11 +117,12 @@ final class ReplicaSelector {
     int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
     long affinityBonusNanos = hasAffinity ? AFFINITY_BONUS_NANOS : 0;
+    int drawnIndex = -1;
     if (affinityKey == COORDINATOR_AFFINITY && !replicas.isEmpty()) {
       int localIndex = replicas.indexOf(transport.getLocalNodeId());
-      firstIndex =
-          drawReplicaIndex(
-              replicas, localIndex < 0 ? firstIndex : localIndex, sparedCount, nowNanos);
+      firstIndex = localIndex < 0 ? firstIndex : localIndex;
+      drawnIndex = drawReplicaIndex(replicas, firstIndex, sparedCount, nowNanos);
+      firstIndex = drawnIndex < 0 ? firstIndex : drawnIndex;
       affinityBonusNanos = firstIndex == localIndex ? 0 : COORDINATOR_AFFINITY_BONUS_NANOS;
     }
     for (int i = 0; i < replicas.size(); i++) {
@@ -134,7 +141,9 @@ final class ReplicaSelector {
         cost += index < sparedCount && !isLocal(peer) ? SPARED_VOTER_PENALTY_NANOS : 0;
         if (peer.isReplicaUnavailable(pendingSet.getTarget().shardId(), nowNanos)) {
           cost += 2 * UNREADY_PENALTY_NANOS;
-        } else if (!isLocal(peer) && shouldSpare(peer, index >= voterCount, nowNanos)) {
+        } else if (!isLocal(peer)
+            && !(index == drawnIndex && peer.isExcludedAsSlow())
+            && shouldSpare(peer, index >= voterCount, nowNanos)) {
           cost += UNREADY_PENALTY_NANOS;
         }
         if (cost < bestCost) {
@@ -186,27 +195,50 @@ final class ReplicaSelector {
 
   /**
    * Returns {@code usualIndex} with a probability of that replica's weight relative to the highest,
-   * and otherwise another index from {@code firstEligibleIndex} on, by weight.
+   * and otherwise another index from {@code firstEligibleIndex} on, by weight. Returns -1 if no
+   * replica has a weight.
    */
   private int drawReplicaIndex(
       List<NodeId> replicas, int usualIndex, int firstEligibleIndex, long nowNanos) {
-    double usualWeight = getPeer(replicas.get(usualIndex), nowNanos).getWeight().getValue();
-    if (usualWeight == 1) {
+    if (getRegularWeight(getPeer(replicas.get(usualIndex), nowNanos)) == 1) {
       return usualIndex;
     }
     double[] weights = new double[replicas.size()];
-    for (int i = firstEligibleIndex; i < weights.length; i++) {
-      weights[i] = i == usualIndex ? 0 : getPeer(replicas.get(i), nowNanos).getWeight().getValue();
+    Arrays.setAll(
+        weights,
+        i ->
+            i < firstEligibleIndex && i != usualIndex
+                ? 0
+                : getRegularWeight(getPeer(replicas.get(i), nowNanos)));
+    double bestWeight = Doubles.max(weights);
+    if (bestWeight == 0) {
+      return -1;
     }
-    if (drawFraction() * Doubles.max(weights) < usualWeight) {
+    for (int i = firstEligibleIndex;
+        i < weights.length && bestWeight < MAX_OVERLOADED_WEIGHT;
+        i++) {
+      PeerState peer = getPeer(replicas.get(i), nowNanos);
+      if (peer.isExcludedAsSlow() && !peer.isSuspected()) {
+        weights[i] = Math.min(bestWeight, peer.getWeight().getValue());
+      }
+    }
+    if (drawFraction() * bestWeight < weights[usualIndex]) {
       return usualIndex;
     }
+    weights[usualIndex] = 0;
     double remainder = drawFraction() * Arrays.stream(weights).sum();
     int index = weights.length - 1;
     while (index > 0 && (remainder -= weights[index]) >= 0) {
       index--;
     }
     return index;
+  }
+
+  /** Returns 0 for a node that is out of service. */
+  private double getRegularWeight(PeerState peer) {
+    return !isLocal(peer) && (peer.isSuspected() || peer.isCold(/* isSearchReplica= */ false))
+        ? 0
+        : peer.getWeight().getValue();
   }
 
   /** Returns a number from 0 to 1 that is the same in every run of a simulation. */

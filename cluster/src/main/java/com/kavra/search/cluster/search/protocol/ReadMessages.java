@@ -25,6 +25,12 @@ public final class ReadMessages {
   /** A wide read is rejected only by a node whose queue of simple searches is longer than this. */
   public static final Duration MAX_TOLERATED_QUEUE_DELAY = Duration.ofMillis(250);
 
+  /**
+   * The serving percent of a node that has left service because it is slow. It gets frames only
+   * while the other replicas are slow too.
+   */
+  public static final int SLOW_NODE_PERCENT = 1;
+
   /** A read of this many shards is wide: among its nodes, one is often overloaded alone. */
   public static final int MIN_WIDE_READ_SHARD_COUNT = 8;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.PartitionId;
@@ -82,6 +83,22 @@ class ReplicaWeightTest {
     usualNode.barrierDelay = Duration.ofMillis(1);
     runSearches(5000);
     assertThat(measurePeriod().usualNodeShare).isGreaterThan(0.95);
+  }
+
+  @Test
+  void excludedNodeServesOnlyWhileItsPeerCannotKeepUp() {
+    ReadNode peer = cluster.nodes.get(1 - cluster.nodes.indexOf(usualNode));
+    usualNode.sliceDelay = TASK_TIME.multipliedBy(2);
+    usualNode.server.setServingShare(ReadMessages.SLOW_NODE_PERCENT / 100.0);
+    runSearches(100);
+    assertThat(measurePeriod().usualNodeShare).isZero();
+
+    peer.sliceDelay = Duration.ofNanos(1_200_000);
+    runSearches(1000);
+    Period overloaded = measurePeriod();
+
+    assertThat(overloaded.usualNodeShare).isBetween(0.2, 0.6);
+    assertThat(overloaded.p99Millis).isLessThan(50);
   }
 
   private Period measurePeriod() {
