@@ -41,6 +41,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Postings format](postings-format.md)
 - [Block postings](block-postings.md)
 - [An index of co-occurring terms](cooccurrence-index.md)
+- [Co-occurrence indexes under a byte budget](cooccurrence-budget.md)
 - [Ordering documents by topic](clustering.md)
 - [Search caches](search-caches.md)
 - [Sorting on a column that is being updated](sorting.md)

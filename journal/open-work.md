@@ -47,7 +47,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 - Searches sorted by a column take about half of the time. Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
 - Allocation matters at 24 cores, and no site has over 5% of it.
 - Each coordinator now keeps to one replica of a shard, and the first wave has one shard. What the lost cache affinity and the weaker threshold cost on large shards is unmeasured.
-- The co-occurrence file adds half to a shard's size. Its cost when the page cache lacks it is unmeasured. See its [untried options](cooccurrence-index.md#untried).
+- The co-occurrence files add half to a shard's size, and long fields have none. A day of updates on a small disk ran only in a small test. See the [untried options](cooccurrence-budget.md#untried).
 - No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
 - A fuzzy text costs 2.9 to 7.7 times a plain one at 20M listings, against a goal of 3 ([options](fuzzy-expansion.md)).
 - [Some features](feature-benchmark.md) are not twice as fast as in OpenSearch. Searches by location miss five times, and 50 numeric ids took 738 µs on a busy machine, against 500.

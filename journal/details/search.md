@@ -44,8 +44,9 @@ segment opens, in about 6 s for a million listings of 1 kB.
 A merge of 500,000 documents or more also indexes which terms occur together, in each text field that a quarter of the
 documents have and whose mean length is 2 to 20 tokens. A search for several words then reads their matches, and not their postings.
 
-Terms are numbered from the most frequent, down to one document in 32,768 and up to eight postings a document. Each such term, as a **lead**,
+Terms are numbered from the most frequent, down to one document in 32,768 or 256 documents, as far as the budget allows. Each such term, as a **lead**,
 lists its documents in runs of equal length and frequencies. For every more frequent term it has the positions in that list that also have the term.
+A lead of 4,096 documents also has the positions of keyword values, and those in which a term repeats or is next to the lead.
 
 | Search | Reads |
 |---|---|
@@ -53,9 +54,11 @@ lists its documents in runs of equal length and frequencies. For every more freq
 | Any word, by relevance | The index of each word in turn, rarest first, while its documents can still compete |
 | By relevance | Only the runs that can reach the threshold. The candidates with the highest bounds are scored first. |
 
-The file takes about 80 bytes a document for each such field, and more than doubles the CPU time of a merge. A merge omits it during a bulk load, before
-an upgrade is finalized, and when the disk lacks the room. Once that has changed, a background task writes the file alone, and counts as a pending merge. Searches read the postings until then.
-If a due rewrite of dead documents fits only in the space of that file, the file is removed first, and written again later.
+The indexes take about 100 bytes a document for each such field, and triple the CPU time of a merge. They are divided into parts, which a segment gains and loses as the
+[disk and the page cache allow](../cooccurrence-budget.md#the-budget). A merge omits them during a bulk load. A background task then adds them, and counts as a pending merge. Searches read the postings of a lead without an index.
+If a due rewrite of dead documents fits only in their space, parts are removed first, and written again later.
+
+Below feature version 6 a segment has one file, with up to eight postings a document and only the sets of terms. It is converted after the finalization.
 
 ## What a search skips
 

@@ -15,14 +15,14 @@ tenth of the titles come first, and the most mixed 8% last. Topics are learned a
 |---|---|
 | Loading: over 4,000 new documents or 20,000 texts a second for 6 s, or an import within 30 s | Sixteen similar segments, or one that is half dead |
 | Exporting, or dropped a partition within 30 s | Sixteen similar segments |
-| Serving | A segment with all smaller ones, when those or its dead documents reach about 30%, or searches have spent more CPU on them than the merge costs |
+| Serving | A segment with all smaller ones, when those or its dead documents reach about 30%, or searches have spent more CPU on them than the merge costs. With under twice its size free, down to 10% dead. |
 
 Searches reach full speed once `pending_merges` in `GET /_kavra/stats` is 0. Keep four fifths of the largest replica's size free on the disk, plus 4 GiB.
 
 | Resource | Rule |
 |---|---|
-| Disk | Merges leave an eighth of the free space and at least 4 GiB (half, under 8 GiB). One that does not fit omits the co-occurrence file or segments, or waits. |
-| [Heap](memory.md) | The new columns and 12 bytes a document, or 16 for each repetition of the most repeated word. Co-occurrences take 35 bytes a document and 2 a token. One rewrite may exceed the account. |
+| Disk | Merges leave an eighth of the free space and at least 4 GiB (half, under 8 GiB; a quarter for a rewrite of dead documents). One that does not fit omits co-occurrence parts or segments, or waits. |
+| [Heap](memory.md) | The new columns and 12 bytes a document, or 16 for each repetition of the most repeated word. Co-occurrences take 35 bytes a document and 4 a token, and index fewer terms with less. One rewrite may exceed the account. |
 | Size | At most a billion documents, with those repetitions |
 | CPU | A thread for each 2M documents, up to 8 and half of the cores. Under seven segments, merges sleep up to four fifths of the time while searches queue for over 1 ms. |
 | Sources | A file is linked, unless over 20% is dead or it has under 16,384 records. On a scarce disk, a few of a segment's 32 or so are rewritten at a time. |
@@ -34,7 +34,7 @@ A checkpoint follows it, and under 192 MiB free also any merge that replaces 1 M
 
 ## Sources on disk
 
-The kernel evicts sources before postings. A read of uncached sources leaves its worker while one of 64 threads reads up to 64 at once; with 1,024 batches
+The kernel evicts sources before postings. If all files of the node fit the page cache, each large segment is read into it once. A read of uncached sources leaves its worker while one of 64 threads reads up to 64 at once; with 1,024 batches
 waiting it gets 429. A replica starts the reads of an update when it appends the entry. Sorts by ids of over 48 bytes, moves and comparisons wait for their
 batch, as do workers before Linux 5.14.
 

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** The sizes of the segment files of a node's engines, beside its page cache. Thread-safe. */
 public final class SegmentFileTotals {
   /** Co-occurrence files always get the inverse of this share of the page cache. */
-  private static final int MIN_COOCCURRENCE_DIVISOR = 6;
+  private static final int MIN_COOCCURRENCE_DIVISOR = 4;
 
   /** Files up to this multiple of the page cache have enough pages that no search reads. */
   private static final double MAX_RESIDENT_RATIO = 1.1;

@@ -10,10 +10,10 @@ final class SegmentFileTotalsTest {
   @ParameterizedTest
   @CsvSource({
     "500, 700, 600, true", // Everything fits.
-    "500, 1100, 300, true", // The minimum, which is a sixth.
+    "500, 1000, 450, true", // The minimum, which is a quarter.
     "500, 1800, 500, false", // The sources do not fit anyway.
     "500, 9000, 975, false",
-    "4000, 100, 300, false"
+    "4000, 100, 450, false"
   })
   void cooccurrencesLeaveRoomForSourcesThatFit(
       long indexBytes, long sourceBytes, long expectedLimit, boolean expectedFit) {
