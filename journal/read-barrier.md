@@ -101,5 +101,10 @@ A round asked one peer, and the other only after four median round trips. The ti
 With 53 shards, most searches had one such round. A voter now asks all its peers once the median exceeds 1 ms, and the timer runs every 4 ms. Rounds on such a network are 1 to 3 ms
 apart, so the second question costs a node at most 1,000 messages a second, and 333 from a median of 3 ms on. An answer also serves the earlier rounds that are still open.
 
+On 40 machines with 10,000 searches and 75,000 updates a second, a round then waited a mean of 1.6 ms for its start, 2.8 ms for its answer and 0.1 ms for the local replica.
+On machines that lost half of their cores the answer took 22 to 27 ms, and packets and wake-ups were most of their work. So a peer whose median is over twice that of the
+preferred one is now asked only in every eighth round. We also tried to space rounds by a third of the median. That added 4 ms to each barrier on a network with a round
+trip of 20 ms, and was dropped.
+
 Search replicas still ask only a majority, because the voters answer all of them. Carrying questions in the answers would save no packet: each direction has its own connection,
 and a message without a response costs a TCP acknowledgement.

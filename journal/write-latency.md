@@ -22,6 +22,9 @@ entry in flight, which made four of those hops. A bulk takes the longest such wa
 In the simulation, with hops of 10 to 11 ms, an entry is acknowledged in 20 to 30 ms, against 40 to 52
 (`GroupReplicaTest.acknowledgesAfterOneRoundTripFromFeatureVersion6`).
 
+On 40 machines with 75,000 updates a second, a batch waited a mean of 2.8 ms on its leader and its entry took 5 ms, but 35 ms in a shard whose three machines were all slow.
+The interval therefore grows to half of the entries' mean latency, up to 15 ms. Its gain was not measured alone.
+
 The leader computes the condition: it counts the follower as if it had the leader's durable entries, under the current voters, and only for entries of its own term.
 So the follower does what the leader would do on receiving its response, and Raft's argument is unchanged.
 
@@ -47,6 +50,17 @@ A feed that sends one bulk every 20 ms passes 120 KB at about 20,000 updates a s
 | Small updates only, within an allowance that is charged while searches are congested | Chosen. A re-import of whole documents never qualifies. A repricing exhausts the allowance in a fraction of a second of congestion. |
 
 The price is that a repricing slower than the allowance is not paced, and a faster one congests searches once at its start, and again after 5, 25 and 105 s.
+
+Three nodes of 4 cores, 500,000 listings, 10,000 searches and 20,000 updates a second for 15 s, in three alternating runs on a quiet machine. The new build, 93ec1e50, also has that day's
+changes to searches, among them the live counts, for which the writer analyzes the old text of each changed listing.
+
+| Write p50 / p99, ms | Release 0.5.0 | 93ec1e50 |
+|---|---|---|
+| Bulks of 500 | 11 / 22; 10 / 20; 11 / 25 | 14 / 29; 14 / 35; 21 / 57 |
+| Bulks of 2,000 | 40 / 72; 36 / 71; 46 / 123 | 35 / 66; 33 / 86; 47 / 104 |
+
+So this shows no gain. At that rate searches were not congested, and the old pacer let the feed through; we had expected it to bind. The rate near the peak, where it does, was not measured.
+Bulks of 2,000 miss 50 ms: parsing, applying and rendering run in sequence, and bulks that arrive together queue for one writer thread.
 
 ## Slow leaders
 

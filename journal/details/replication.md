@@ -65,7 +65,7 @@ acknowledged write (I5). No leader and no clock is involved.
 | The replica is a search replica | It does not count itself, and so asks two of three voters. Under load its rounds are 3 to 9 ms apart, to spare them. |
 | Light load | Each read starts a round at once. |
 | Heavy load | Rounds are up to 3 ms apart, as the queue of searches or the round trip grows. Waiting reads share one, and groups share one message to each peer. |
-| The median answer takes over 1 ms | A voter asks all its peers at once. An answer also serves the earlier rounds that lack one from that peer. |
+| The median answer takes over 1 ms | A voter asks all its peers at once, but one whose median is over twice that of the preferred peer only in every eighth round. An answer also serves the earlier rounds that lack one from that peer. |
 | A peer fails, or is slower than four times the median answer (at least 4 ms) | The other voters are asked. |
 | The replica is behind a peer, and the leader is silent | It copies the committed entries from that peer. |
 | The replica is behind a peer and applies nothing for 40 ms, or is over 32 entries behind with several rounds open | The barrier fails, and the coordinator reads another replica. |

@@ -48,6 +48,12 @@ final class WriteBatcher {
    */
   private static final int SESSIONS_PER_INTERVAL = 6;
 
+  /** A slow shard has about this many small entries in flight, because each one slows it more. */
+  private static final int ENTRIES_PER_LATENCY = 2;
+
+  private static final int MAX_MULTIPLE_OF_MIN_INTERVAL = 3;
+  private static final int LATENCY_SMOOTHING_DIVISOR = 16;
+
   /** The copies that a leader makes of a batch, beside one for each follower. */
   private static final int LEADER_COPY_COUNT = 4;
 
@@ -71,6 +77,7 @@ final class WriteBatcher {
   private long queuedBytes;
   private final AtomicInteger entriesInFlight = new AtomicInteger();
   private long nextEntryNanos;
+  private long meanLatencyNanos;
   private boolean doWritesOverlap;
   private volatile boolean isPacing;
   private volatile boolean isClosed;
@@ -220,7 +227,12 @@ final class WriteBatcher {
     var _ =
         group
             .appendOnExecutor(entry.encode())
-            .whenComplete((result, failure) -> finishEntry(members, result, failure));
+            .whenComplete(
+                (result, failure) -> {
+                  long latencyNanos = writerExecutor.getMonotonicNanos() - nowNanos;
+                  meanLatencyNanos += (latencyNanos - meanLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
+                  finishEntry(members, result, failure);
+                });
   }
 
   /** A large entry is worth its cost. At a fixed depth, entries would grow with the rate. */
@@ -234,7 +246,9 @@ final class WriteBatcher {
     long sessionCount =
         members.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
     long minNanos = settings.minEntryInterval().toNanos();
-    return Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos);
+    return Math.max(
+        Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos),
+        Math.min(meanLatencyNanos / ENTRIES_PER_LATENCY, MAX_MULTIPLE_OF_MIN_INTERVAL * minNanos));
   }
 
   /** Holds back small entries for {@code delay}, and then continues. */

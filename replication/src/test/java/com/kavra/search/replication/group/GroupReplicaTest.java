@@ -278,6 +278,25 @@ final class GroupReplicaTest {
   }
 
   @Test
+  void asksAMuchSlowerPeerInOneRoundOfEight() {
+    group.network.setMinDelay(Duration.ofMillis(1));
+
+    AtomicInteger questionCount = new AtomicInteger();
+    for (int i = 0; i < 480; i++) {
+      Hold questions =
+          group.network.holdMessages(
+              it ->
+                  it.typeName().equals(BARRIER_MESSAGE)
+                      && it.toHost().equals(otherFollower.getHost()));
+      simulator.waitFor(follower.getGroup().awaitReadBarrier());
+      simulator.runFor(Duration.ofMillis(20));
+      questionCount.addAndGet(i < 400 ? 0 : questions.getHeldCount());
+      questions.release();
+    }
+    assertThat(questionCount).hasValue(10);
+  }
+
+  @Test
   void passesARoundWithTheAnswerToALaterOne() {
     Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));
     CompletableFuture<Void> first = follower.getGroup().awaitReadBarrier();

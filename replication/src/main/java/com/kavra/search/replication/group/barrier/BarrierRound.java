@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +73,16 @@ final class BarrierRound {
         preferred == null
             ? Math.floorMod(localNode.hashCode(), Math.max(1, answers.length))
             : Math.max(voters.current().indexOf(preferred), 0);
-    return selectPeers(firstPosition, peerCount);
+    return selectPeers(firstPosition, peerCount, _ -> true);
   }
 
   /** Marks as asked, and returns, every voter that has no answer and no question in flight. */
   List<NodeId> selectRemainingPeers() {
-    return selectPeers(0, answers.length);
+    return selectRemainingPeers(_ -> true);
+  }
+
+  List<NodeId> selectRemainingPeers(Predicate<NodeId> filter) {
+    return selectPeers(0, answers.length, filter);
   }
 
   /** Returns true the first time only, so that failed answers cannot cause a retry loop. */
@@ -136,11 +141,11 @@ final class BarrierRound {
     return peerAhead;
   }
 
-  private List<NodeId> selectPeers(int firstPosition, int maxCount) {
+  private List<NodeId> selectPeers(int firstPosition, int maxCount, Predicate<NodeId> filter) {
     List<NodeId> peers = new ArrayList<>(2);
     for (int i = 0; i < answers.length && peers.size() < maxCount; i++) {
       int position = (firstPosition + i) % answers.length;
-      if (answers[position] == NOT_ASKED) {
+      if (answers[position] == NOT_ASKED && filter.test(voters.current().get(position))) {
         answers[position] = ASKED;
         peers.add(voters.current().get(position));
       }

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BarrierRoundScheduler {
   private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
-  private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
   private static final Duration CHECK_INTERVAL = Duration.ofNanos(MIN_HEDGE_DELAY_NANOS);
-  private static final int MEDIAN_STEP_DIVISOR = 32;
+
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
-  private static final long MIN_ANSWER_NANOS = 250_000;
+  private static final int MAX_RATIO_TO_PREFERRED_PEER = 2;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -51,8 +52,8 @@ public final class BarrierRoundScheduler {
   private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
   private long activationCount;
 
-  /** Racing updates may be lost, which only slows adaptation. */
-  private volatile long medianAnswerNanos = MIN_ANSWER_NANOS;
+  private final MedianEstimator answerTime = new MedianEstimator();
+  private final Map<NodeId, MedianEstimator> answerTimesByPeer = new ConcurrentHashMap<>();
 
   public BarrierRoundScheduler(
       Transport transport,
@@ -84,6 +85,12 @@ public final class BarrierRoundScheduler {
     return computeHedgeDelayNanos() > MIN_HEDGE_DELAY_NANOS;
   }
 
+  /** Returns whether {@code peer} would rarely answer before {@code preferredPeer}. */
+  boolean isMuchSlower(NodeId peer, NodeId preferredPeer) {
+    return getAnswerTime(peer).getMedianNanos()
+        > MAX_RATIO_TO_PREFERRED_PEER * getAnswerTime(preferredPeer).getMedianNanos();
+  }
+
   /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
   void requestRound(LeaderlessBarrier barrier, boolean isUnderLoad, boolean isLearner) {
     synchronized (this) {
@@ -107,13 +114,13 @@ public final class BarrierRoundScheduler {
     long intervalNanos =
         Math.max(
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
-            medianAnswerNanos - MIN_ANSWER_NANOS / 2);
+            answerTime.getMedianNanos() - MedianEstimator.MIN_NANOS / 2);
     return Math.min(intervalNanos, maxIntervalNanos);
   }
 
   /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
   private long computeLearnerIntervalNanos() {
-    return maxIntervalNanos + Math.min(medianAnswerNanos, 2 * maxIntervalNanos);
+    return maxIntervalNanos + Math.min(answerTime.getMedianNanos(), 2 * maxIntervalNanos);
   }
 
   private void startRounds() {
@@ -179,17 +186,11 @@ public final class BarrierRoundScheduler {
 
   /** Follows the median, so that a slow network does not make every round hedge. */
   private long computeHedgeDelayNanos() {
-    return Math.max(HEDGE_MULTIPLE_OF_MEDIAN * medianAnswerNanos, MIN_HEDGE_DELAY_NANOS);
+    return Math.max(HEDGE_MULTIPLE_OF_MEDIAN * answerTime.getMedianNanos(), MIN_HEDGE_DELAY_NANOS);
   }
 
-  private void recordAnswerTime(long answerNanos) {
-    long currentNanos = medianAnswerNanos;
-    long stepNanos = Long.signum(answerNanos - currentNanos) * (currentNanos / MEDIAN_STEP_DIVISOR);
-    medianAnswerNanos =
-        Math.clamp(
-            currentNanos + stepNanos,
-            MIN_ANSWER_NANOS,
-            MAX_HEDGE_DELAY_NANOS / HEDGE_MULTIPLE_OF_MEDIAN);
+  private MedianEstimator getAnswerTime(NodeId peer) {
+    return answerTimesByPeer.computeIfAbsent(peer, _ -> new MedianEstimator());
   }
 
   private void sendQuestions(List<Question> questions) {
@@ -212,7 +213,9 @@ public final class BarrierRoundScheduler {
         .whenComplete(
             (indexes, failure) -> {
               if (failure == null) {
-                recordAnswerTime(timerExecutor.getMonotonicNanos() - sendNanos);
+                long answerNanos = timerExecutor.getMonotonicNanos() - sendNanos;
+                answerTime.recordDuration(answerNanos);
+                getAnswerTime(peer).recordDuration(answerNanos);
               }
               List<Question> furtherQuestions = new ArrayList<>();
               for (int i = 0; i < questions.size(); i++) {

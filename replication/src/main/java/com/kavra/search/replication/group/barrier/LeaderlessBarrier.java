@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * share a voter, so the replica then has every acknowledged entry (I5).
  *
  * <p>A reader never joins a round that was already sent. On a fast network a round asks just enough
- * peers, and the rest only if those fail or are slow. On a slow one a voter asks all. It starts
- * again if the voters change while it waits.
+ * peers, and the rest only if those fail or are slow. On a slow one a voter asks all but the much
+ * slower ones. It starts again if the voters change while it waits.
  *
  * <p>Thread-safe. Futures are completed, and messages sent, outside the lock.
  */
@@ -43,6 +43,11 @@ public final class LeaderlessBarrier implements ReadBarrier {
   /** Readers that accumulate on a replica this far behind a peer fail, and use another replica. */
   private static final int MAX_LAG_ENTRY_COUNT = 32;
 
+  /**
+   * A slow peer is asked this rarely, because each question takes some of the CPU time it lacks.
+   */
+  private static final int ROUNDS_PER_PROBE = 8;
+
   private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
 
   private final GroupId groupId;
@@ -59,6 +64,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
   private int lastWaiterCount;
   private boolean isStartDeferred;
   private @Nullable NodeId preferredPeer;
+  private long slowRoundCount;
   private long stalledIndex = -1;
   private long stalledSinceNanos;
 
@@ -139,11 +145,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
       unsentWaiterCount = 0;
       rounds.add(round);
       scheduler.getPhaseTimes().recordDuration(Phase.BARRIER_START, nowNanos - unsentStartNanos);
-      // The few voters answer every learner, which therefore never asks more than it needs.
-      List<NodeId> peers =
-          scheduler.isNetworkSlow() && round.getVoters().current().contains(localNode)
-              ? round.selectRemainingPeers()
-              : round.selectFirstPeers(preferredPeer);
+      List<NodeId> peers = selectPeers(round);
       addQuestions(round, peers, questions);
       needsNoPeer = peers.isEmpty();
     }
@@ -219,6 +221,19 @@ public final class LeaderlessBarrier implements ReadBarrier {
       startRound(nowNanos, questions);
     }
     return hasRounds || hasDeferredRound;
+  }
+
+  /** The few voters answer every learner, which therefore never asks more than it needs. */
+  private List<NodeId> selectPeers(BarrierRound round) {
+    NodeId preferred = preferredPeer;
+    List<NodeId> peers = round.selectFirstPeers(preferred);
+    if (scheduler.isNetworkSlow() && round.getVoters().current().contains(localNode)) {
+      boolean isProbe = ++slowRoundCount % ROUNDS_PER_PROBE == 0;
+      peers.addAll(
+          round.selectRemainingPeers(
+              peer -> isProbe || preferred == null || !scheduler.isMuchSlower(peer, preferred)));
+    }
+    return peers;
   }
 
   private void passRound(BarrierRound round) {
