@@ -36,6 +36,7 @@ sealed interface ControllerRequest {
     switch (this) {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
 
+      case PutTemplate put -> put.template().settings().checkSupportedBy(version);
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
       case AddDynamicFields add -> add.extended().checkSupported(version);

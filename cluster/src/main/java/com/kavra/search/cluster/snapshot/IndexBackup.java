@@ -50,7 +50,7 @@ final class IndexBackup {
   /** For each upload of the current attempt, the size of the files that it has yet to store. */
   private final Map<String, Long> missingBytesByCaptureId = new HashMap<>();
 
-  private final UploadLossCounter missedWeightCounter = new UploadLossCounter();
+  private final UploadLossCounter lossCounter = new UploadLossCounter();
 
   /** The partitions that each node has yet to store in the current attempt. */
   private final ListMultimap<NodeId, PartitionId> pendingPartitionsByNode =
@@ -227,7 +227,7 @@ final class IndexBackup {
     failureCount++;
     JobRun.requireIndex(context.getMap(), index.id(), index.name());
     if (retryBudget.isProgress(missingBytes)) {
-      missedWeightCounter.resetCounts();
+      lossCounter.resetCounts();
     }
     if (!retryBudget.recordFailure(getNanos() - totalDelayNanos, missingBytes, wasInterrupted)) {
       throw ErrorType.SNAPSHOT_FAILED.createException("index [%s]: %s", index.name(), message);
@@ -243,7 +243,7 @@ final class IndexBackup {
   /** Delays the next attempt, or fails the snapshot, if an upload keeps losing its node. */
   private void recordLostUploads() {
     int lossCount =
-        missedWeightCounter.recordLoss(
+        lossCounter.recordLoss(
             lostNodes.stream()
                 .flatMap(node -> pendingPartitionsByNode.get(node).stream())
                 .toList());

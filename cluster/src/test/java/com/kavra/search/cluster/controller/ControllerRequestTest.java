@@ -1,13 +1,16 @@
 package com.kavra.search.cluster.controller;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.model.mapping.MappingUpdate;
@@ -25,6 +28,21 @@ final class ControllerRequestTest {
         IndexMetadata.create(new IndexId(1), "listings", 0, IndexSettings.DEFAULTS, Mapping.EMPTY);
 
     assertNeedsVersion4(createRestore(index.withFeatureVersion(FeatureVersion.V4)));
+  }
+
+  /** A node of release 0.5.0 could create no index from such a template. */
+  @Test
+  void templateWithASettingOfVersion6IsRefusedBeforeFinalization() {
+    byte[] json =
+        "{\"index_patterns\": [\"a*\"], \"settings\": {\"gc_deletes\": \"1d\"}}".getBytes(UTF_8);
+    IndexTemplate.Key key = new IndexTemplate.Key(IndexTemplate.Kind.LEGACY, "a");
+    ControllerRequest request =
+        new ControllerRequest.PutTemplate(
+            JsonCursor.parse(json, cursor -> IndexTemplate.read(cursor, key)), false);
+
+    request.checkSupportedBy(FeatureVersion.V6);
+    assertThatThrownBy(() -> request.checkSupportedBy(FeatureVersion.V5))
+        .hasMessageContaining("needs feature version 6");
   }
 
   @ParameterizedTest
