@@ -76,7 +76,8 @@ final class RolledBackIndexIT {
         .put(
             "/listings",
             """
-            {"mappings": {"properties": {"title": {"type": "text"}, "brand": {"type": "keyword"}, "price": {"type": "integer"}}}}""")
+            {"settings": {"number_of_replicas": 0},
+             "mappings": {"properties": {"title": {"type": "text"}, "brand": {"type": "keyword"}, "price": {"type": "integer"}}}}""")
         .requireSuccess();
     for (int i = 0; i < SEARCH_COUNT; i++) {
       String words = generateWords(1 + i / 12 % 3);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An index of release 0.3.0 or 0.4.0 keeps the meaning of its dates and tokens. */
+/** An index of release 0.4.0 keeps the meaning of its dates and tokens. */
 @EnabledIfSystemProperty(named = PreviousRelease.OLDER_PROPERTY, matches = ".+")
 final class StoredRulesUpgradeIT {
   private static final int DOCUMENT_COUNT = 40;
