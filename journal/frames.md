@@ -28,7 +28,7 @@ bugs of earlier releases were. As an ordinary read, a frame gets all of those fr
 - **Slow items** are left out of the reply and keep running. A follow-up asks for the result, and races a search of another replica like any fetch.
   Results beyond 256 KB take the same way, so a large reply is charged to its own search.
 - **Failures.** An item that fails on one replica only is searched again alone. A node that sheds only costly shapes refuses those items, and serves the rest.
-  A frame that ends two nodes fails all its searches with 429, as the searches that ran beside a fatal one did before.
+  A search inherits the nodes that exited during its frame, so a fatal one still ends at most two. The others are usually answered before the second exits, and otherwise get its 429 too.
 
 ### One task for each item
 

@@ -183,6 +183,7 @@ public final class ReadScope implements Executor {
       recordRefusal(plan);
     }
     hasCompletedRound |= frameScope.hasCompletedRound;
+    unresponsivePeers.addExitedNodes(frameScope.unresponsivePeers);
     if (frameScope.hasHedge) {
       hasHedge = true;
     }

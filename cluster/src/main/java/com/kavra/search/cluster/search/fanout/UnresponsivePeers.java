@@ -3,10 +3,10 @@ package com.kavra.search.cluster.search.fanout;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.transport.TransportException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class UnresponsivePeers {
   private static final int MAX_SILENCED_COUNT = 2;
 
-  private final List<NodeId> exitedNodes = new ArrayList<>(0);
+  /** The members of a frame read its list from their own scopes. */
+  private final List<NodeId> exitedNodes = new CopyOnWriteArrayList<>();
+
   private boolean hasStalled;
 
   static KavraException createRefusal() {
     return new SuspectedCrashCauseException(MAX_SILENCED_COUNT);
+  }
+
+  /** Adds the nodes that exited while they ran the frame of this read. */
+  void addExitedNodes(UnresponsivePeers frame) {
+    exitedNodes.addAll(frame.exitedNodes);
   }
 
   void recordStall() {

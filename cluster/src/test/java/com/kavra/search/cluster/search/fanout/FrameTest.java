@@ -17,6 +17,7 @@ import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,8 +71,11 @@ class FrameTest {
   @AfterEach
   void checkThatNothingStaysOpen() {
     cluster.simulator.runFor(Duration.ofSeconds(3));
-    assertThat(cluster.countOpenSnapshots()).isZero();
+    if (cluster.nodes.stream().noneMatch(node -> node.process.isCrashed())) {
+      assertThat(cluster.countOpenSnapshots()).isZero();
+    }
     assertThat(cluster.nodes)
+        .filteredOn(node -> !node.process.isCrashed())
         .allMatch(
             node ->
                 node.server.getOpenReadCount() == 0
@@ -233,6 +237,35 @@ class FrameTest {
 
     assertPages(searches);
     assertThat(sentTypeNames.count("search.frame")).isEqualTo(NODE_COUNT + 1);
+  }
+
+  /** The first node exits during the frame, and the second while the search is deferred. */
+  @Test
+  void searchThatMayHaveEndedTwoNodesReachesNoThird() {
+    searcher.sliceCountFunction =
+        request -> request.size() == 1 ? 1 : request.size() == 2 ? 300 : 100_000;
+    List<ReadNode> targets = new ArrayList<>();
+    cluster.network.addListener(
+        message ->
+            cluster.nodes.subList(0, 3).stream()
+                .filter(
+                    node ->
+                        message.typeName().equals("search.frame")
+                            && message.toHost().equals(node.id.toString()))
+                .forEach(targets::add));
+    List<CompletableFuture<SearchResponse>> searches =
+        IntStream.rangeClosed(1, 3).mapToObj(this::startSearch).toList();
+
+    cluster.simulator.runFor(Duration.ofMillis(150));
+    targets.getFirst().process.crash();
+    cluster.simulator.runFor(Duration.ofMillis(600));
+    targets.getLast().process.crash();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(targets).hasSize(2);
+    assertPage(searches.get(1), 2);
+    assertThat(searches.getLast()).isCompletedExceptionally();
+    assertThat(searches.getLast().exceptionNow()).isInstanceOf(SuspectedCrashCauseException.class);
   }
 
   /** The coordinator's map never shows the move, so each frame follows a fence or a redirect. */
