@@ -59,8 +59,19 @@ had a load of 25 to 90 on 32 cores, and each row is one run.
 | Short postings are probed without planning a scan; lookups overlap their cache misses; one in 8 fills | 23.8 | 4.8 | 20.2 | 10.1 |
 | A background thread fills (rounds of 400,000) | 22.1 | 5.1, and 3.2 to 3.9 after 2M | 4.9 | 5.0 |
 
+On an idle machine of the same kind, with a shard of 12M listings, three runs of `bench counts --listings 12000000 --searches 500000`:
+
+| Rounds | µs a search |
+|---|---|
+| The first, from a cold start | 5.3 to 5.7 |
+| The next three | 2.0 to 2.3 |
+| During the transfer | 1.7 to 2.4 |
+| After the fence | 2.1 to 2.7 |
+
+The shard of 38M was not timed on an idle machine. On 40 machines with 36M listings a shard, within their first 2M searches, counting took 2.1% of a node's CPU time, the hints 0.6% and the writer's part 0.5%.
+
 - About half of the cost after 1M searches is the first scan of rare words. The generator has 250,000 words in each of two fields.
-- A cold replica spends about 7 s of CPU on its first 250,000 searches, which are 5 s of its traffic. The fill of a quarter of the shard took 14 s of a background thread.
+- On the busy machine, a cold replica of 38M spends about 7 s of CPU on its first 250,000 searches, which are 5 s of its traffic. The fill of a quarter of the shard took 14 s of a background thread.
 - By the profile of that benchmark, keeping the counts adds about 4 µs to the mean update. One update in eight changes a text.
 - A search of two words beside title updates on 6M listings takes 1.2 times the CPU of one without updates. On nested text at 400,000 listings the two are within the noise, where release 0.5.0 took 78 ms in place of 0.7.
 
