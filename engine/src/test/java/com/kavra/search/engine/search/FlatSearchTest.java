@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.SortValue;
+import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
 import com.kavra.search.model.DocumentIds;
@@ -143,6 +144,36 @@ class FlatSearchTest {
   @Test
   void largeLeavesAnswerLikeTheGeneralExecutor() throws IOException {
     runScenario(3, 40_000, 8192, /* searchesPerRound= */ 700);
+  }
+
+  /** The set of "dense" costs more to read than the rows of the three documents with "rare". */
+  @Test
+  void termWhoseSetIsSkippedIsStillRequired() throws IOException {
+    try (SearchFixture fixture =
+        SearchFixture.createWithCooccurrences(
+            directory, "{\"title\": {\"type\": \"text\"}, \"price\": {\"type\": \"long\"}}")) {
+      String[] sources = new String[17_000];
+      for (int number = 0; number < sources.length; number++) {
+        String title =
+            number >= 6000
+                ? "rare dense"
+                : "lead" + (number % 10 == 0 ? " dense" : " x") + (number < 3 ? " rare" : " y");
+        sources[number] = "{\"title\": \"%s\", \"price\": %d}".formatted(title, number);
+      }
+      fixture.addDocuments(sources);
+      fixture.finishLoad();
+      String query =
+          "{\"match\": {\"title\": {\"query\": \"lead rare dense\", \"operator\": \"and\"}}}";
+      // The first searches build the forward index.
+      for (int repeat = 0; repeat < 10; repeat++) {
+        for (String sort : List.of("_score", "price")) {
+          SearchFixture.Response response =
+              fixture.search("{\"query\": %s, \"sort\": [\"%s\"]}".formatted(query, sort));
+          assertThat(response.listIds()).containsExactly("0");
+          assertThat(response.totalHits()).isEqualTo(new TotalHits(1, true));
+        }
+      }
+    }
   }
 
   @Tag("long")

@@ -1,12 +1,15 @@
 package com.kavra.search.engine.search.flat;
 
+import com.google.common.base.Suppliers;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.GradualValue;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The cache key of a segment's {@link SegmentField}, and of its unfinished build. */
@@ -30,11 +33,11 @@ record FieldKey(String name) implements CacheKey<LeafValue> {
       return BufferedField.open(context.getLeaf(), name);
     }
     LeafValue value = context.findOptionalValue(this);
-    if (value instanceof SegmentField field) {
-      return field;
-    }
     if (value == null && SegmentFieldBuilder.isSupported(stored)) {
       value = startBuild(stored, context);
+    }
+    if (value instanceof SegmentField field) {
+      return field;
     }
     return value instanceof GradualValue<?> build ? continueBuild(build, stored, context) : null;
   }
@@ -45,9 +48,9 @@ record FieldKey(String name) implements CacheKey<LeafValue> {
     if (!context.hasRoomForBuiltValue(memoryBytes + memoryBytes / 4)) {
       return null;
     }
-    LeafValue build = createBuild(stored, context);
-    context.putBuiltValue(this, build);
-    return build;
+    context.putBuiltValue(this, createBuild(stored, context));
+    // The cache keeps nothing for a segment that only old snapshots have.
+    return context.findOptionalValue(this);
   }
 
   private @Nullable SegmentField continueBuild(
@@ -69,8 +72,10 @@ record FieldKey(String name) implements CacheKey<LeafValue> {
   }
 
   private LeafValue createBuild(StoredField stored, LeafContext context) {
-    return new GradualValue<>(
-        new SegmentFieldBuilder(this, stored, context.getLeaf().findCooccurrences(name)),
-        SegmentFieldBuilder.estimateMemoryBytes(stored));
+    FieldCooccurrences cooccurrences = context.getLeaf().findCooccurrences(name);
+    Supplier<SegmentFieldBuilder> builder =
+        Suppliers.memoize(() -> new SegmentFieldBuilder(this, stored, cooccurrences));
+    return new GradualValue<Optional<SegmentField>>(
+        scratch -> builder.get().advance(scratch), SegmentFieldBuilder.estimateMemoryBytes(stored));
   }
 }
