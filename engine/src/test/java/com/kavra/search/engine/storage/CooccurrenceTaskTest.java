@@ -244,6 +244,29 @@ final class CooccurrenceTaskTest {
     assertThat(countDocuments()).isEqualTo(DOCUMENT_COUNT / 10);
   }
 
+  @Test
+  void rewriteRemovesOnlyThePartsThatItNeeds() throws IOException {
+    startAddition(loadWithoutFile(/* otherPartitionCount= */ DOCUMENT_COUNT * 2 / 5));
+    runDueTasks();
+    harness.getEngine().dropPartition(OTHER_PARTITION);
+    Path checkpoint = harness.writeCheckpoint();
+    long fullBytes = sumCooccurrenceBytes(checkpoint);
+    long requiredBytes = harness.getEngine().getStatistics().diskBytes() - fullBytes;
+    freeDiskBytes = requiredBytes * 3 / 5;
+    harness.reopen(checkpoint);
+
+    // The free space stays, as it does until a checkpoint releases the removed parts.
+    runDueTasks();
+    long retainedBytes = sumCooccurrenceBytes(harness.writeCheckpoint());
+    assertThat(retainedBytes).isBetween(1L, fullBytes - 1);
+
+    freeDiskBytes += fullBytes - retainedBytes;
+    runDueTasks();
+    EngineSnapshot snapshot = harness.getEngine().createSnapshot();
+    assertThat(snapshot.getLeaves().getFirst().getMaxDocument()).isEqualTo(DOCUMENT_COUNT * 3 / 5);
+    snapshot.release();
+  }
+
   static long sumCooccurrenceBytes(Path checkpoint) throws IOException {
     try (Stream<Path> files = Files.list(checkpoint)) {
       return files

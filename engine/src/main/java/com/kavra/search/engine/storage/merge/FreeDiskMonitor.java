@@ -65,6 +65,10 @@ final class FreeDiskMonitor {
       previousMaxBytes = periodMaxBytes;
       periodMaxBytes = 0;
     }
+  }
+
+  /** Remembers the current space for {@link #getLastingBytes}. Called before tasks are planned. */
+  void recordSpace() {
     periodMaxBytes = Math.max(periodMaxBytes, getReclaimableBytes());
   }
 
@@ -78,7 +82,12 @@ final class FreeDiskMonitor {
 
   /** Returns the {@link #getMergeSpace} that is expected once the replaced files are freed. */
   FreeDisk getExpectedMergeSpace() {
-    return getMergeSpace().addBytes(getLastingBytes() - getReclaimableBytes());
+    return getMergeSpace().addBytes(getShortageBytes());
+  }
+
+  /** Returns the space that was free recently, and that the next checkpoint probably frees. */
+  long getShortageBytes() {
+    return getLastingBytes() - getReclaimableBytes();
   }
 
   private long getReclaimableBytes() {

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.storage.merge;
 
+import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.segment.SourceFileLimits;
 import com.kavra.search.engine.source.SourceDictionary;
@@ -273,7 +274,7 @@ final class MergePlanner {
             .findFirst();
     return plan.filter(
         growth ->
-            findWaitingRewrite(candidates, workload).isEmpty()
+            findWaitingRewrite(candidates, workload, cooccurrences.getUsedBytes()).isEmpty()
                 && findMerge(workload, disk.getExpectedMergeSpace()).stream()
                     .noneMatch(input -> input.segment() == growth.input()));
   }
@@ -284,25 +285,30 @@ final class MergePlanner {
       return Optional.empty();
     }
     List<Candidate<OpenLeaf>> candidates = listCandidates();
-    return findWaitingRewrite(candidates, workload)
-        .flatMap(rewrite -> planRemoval(rewrite, candidates))
-        .or(
-            () ->
-                candidates.stream()
-                    .filter(this::isReclaimableWithoutCooccurrences)
-                    .findFirst()
-                    .map(candidate -> CooccurrenceTask.Plan.createRemoval(candidate.segment(), 0)));
+    Optional<Candidate<OpenLeaf>> rewrite =
+        findWaitingRewrite(candidates, workload, cooccurrences.getUsedBytes());
+    if (rewrite.isPresent()) {
+      // Files that were just removed or replaced take their space until the next checkpoint.
+      return findWaitingRewrite(candidates, workload, /* freedBytes= */ 0).isPresent()
+          ? Optional.empty()
+          : planRemoval(rewrite.get(), candidates);
+    }
+    return candidates.stream()
+        .filter(this::isReclaimableWithoutCooccurrences)
+        .findFirst()
+        .map(candidate -> CooccurrenceTask.Plan.createRemoval(candidate.segment(), 0));
   }
 
-  /** Finds a wasteful segment whose rewrite would fit if this engine had no co-occurrence file. */
+  /** Finds a wasteful segment whose rewrite fits with {@code freedBytes} after a checkpoint. */
   private Optional<Candidate<OpenLeaf>> findWaitingRewrite(
-      List<Candidate<OpenLeaf>> candidates, Workload workload) {
-    return findRewrite(
-            candidates.stream().filter(Candidate::isWasteful).toList(),
-            workload,
-            budget.getRewriteBytes(disk.getRewriteSpace().addBytes(cooccurrences.getUsedBytes())))
-        .stream()
-        .findFirst();
+      List<Candidate<OpenLeaf>> candidates, Workload workload, long freedBytes) {
+    List<Candidate<OpenLeaf>> wasteful = candidates.stream().filter(Candidate::isWasteful).toList();
+    return findRewrite(wasteful, workload, computeRewriteBytes(freedBytes)).stream().findFirst();
+  }
+
+  private long computeRewriteBytes(long freedBytes) {
+    return budget.getRewriteBytes(
+        disk.getRewriteSpace().addBytes(disk.getShortageBytes() + freedBytes));
   }
 
   /** Frees space for {@code rewrite}: the fewest of its own files, or else those of another. */
@@ -323,15 +329,18 @@ final class MergePlanner {
     long retainedBytes = ownBytes;
     do {
       retainedBytes = getSegment(leaf).getCooccurrences().computeRetainedBytes(retainedBytes - 1);
-    } while (retainedBytes > 0
-        && budget.getRewriteBytes(disk.getRewriteSpace().addBytes(ownBytes - retainedBytes))
-            < preferredBytes);
+    } while (retainedBytes > 0 && computeRewriteBytes(ownBytes - retainedBytes) < preferredBytes);
     return Optional.of(CooccurrenceTask.Plan.createRemoval(leaf, retainedBytes));
   }
 
   private boolean isReclaimableWithoutCooccurrences(Candidate<OpenLeaf> candidate) {
-    long ownBytes = getSegment(candidate.segment()).getCooccurrenceBytes();
+    Segment segment = getSegment(candidate.segment());
+    long ownBytes = segment.getCooccurrenceBytes();
+    // Parts shrink when a move needs their space, so a few dead documents are not worth all of
+    // them.
     return ownBytes > 0
+        && (segment.getCooccurrences().findFormat() == CooccurrenceFormat.SINGLE_FILE
+            || candidate.deadShare() > MIN_DEAD_SHARE_SCALE * context.settings().maxDeadShare())
         && SpaceReclaimer.isReclaimable(candidate)
         && reclaimer.findStep(
                 List.of(candidate),

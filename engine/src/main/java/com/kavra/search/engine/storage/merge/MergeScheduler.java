@@ -115,6 +115,7 @@ public final class MergeScheduler {
     }
     isRetryPending = false;
     cooccurrences.updateTotals();
+    disk.recordSpace();
     segmentCount = leaves.getLeaves().stream().filter(leaf -> !leaf.isBuffered()).count();
     isFlushUrgent =
         countRecentFrozenChunks() > (leaves.isNodeBacklogOver(URGENT_BACKLOG_SHARE) ? 0 : 1);
