@@ -86,7 +86,9 @@ The main job replaces 1.6 times a shard's listings in a day. A segment was rewri
 | The dead share falls to a third as the free space falls under twice the segment. A rewrite may take three quarters of the space, and removes only the parts that it must. | The disk never filled, and 84% of the documents had an index at a sample. |
 | The free space is the highest of the last two to four minutes | 98%. A merge's inputs had made other segments look due, which then lost their indexes for no rewrite. |
 
-That test has 12,000 documents, and runs each task to its end. A day at full size was not run. A rewritten segment has no index, or a part of it, until its inputs are freed and the parts are written.
+Both rows are from when the indexes got half of the free space. That test has 12,000 documents, and runs each task to its end. A day at full size was not run. A rewritten segment has no index, or a part of it, until its inputs are freed and the parts are written.
+
+A waiting rewrite first removed every part, because the space of a removed one returns only with the next checkpoint. It now counts that space as expected.
 
 A segment that was merged on a larger disk may be too large for any rewrite. In the test, one segment of all documents still filled a disk of 1.7 times its size.
 
