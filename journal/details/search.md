@@ -21,6 +21,21 @@ How one shard answers a search. [distributed-search.md](distributed-search.md) c
 Every stage works on batches of up to 1,024 documents, in steps of tens of microseconds (p99 0.2 ms), and can yield after
 any step. Top hits, counts and buckets are those of a full scan. Only `cardinality` and `percentiles` of many distinct values are estimates.
 
+## The flat executor
+
+A search with a `FlatQuery` first runs `FlatLeaf` in each leaf (package `flat`). The stages above are the general executor, which gets what that leaves: the ranking of some
+clauses, the count, or both. [The manual](../../docs/internals/search.md#two-executors) lists the searches, and [the journal](../flat-executor.md) the reasons and the figures.
+
+| Structure | Content | Made |
+|---|---|---|
+| Rows | By document, the length code and a 16-bit id for each position. Only the 65,535 most frequent terms of a leaf have one; the others are decoded from their postings. | In a segment by searches, about 3 ms each. In the write buffer by the writer. |
+| Lead | A term's documents in runs of equal score class, with sets of the more frequent terms. It is read from the co-occurrence index, or else built on the heap with a 64-bit Bloom filter for each document. | On the heap at one search for each 1,024 documents of the term, up to 65,536 |
+| Sorted prefixes | The first sixteenth of a term's documents, or of the leaf's, in the order of a column. Searches apply the column's updates once for all terms, through the rows. | Once searches have spent as much without it |
+| Signatures | A Bloom filter of the terms of each buffered document | By the writer |
+
+Leads and prefixes stay until their segment goes, up to 64 MiB plus 16 bytes a document for each field. A leaf is one step, which polls for preemption after each batch.
+It gives up after about 20,000 candidates for the ranking, or 4,096 for the count.
+
 ## Postings
 
 A large segment keeps similar listings together, [ordered by topic and length](segments.md). Its postings are
@@ -130,6 +145,7 @@ first documents by a column, only proposes candidates, and each search first add
 | The block summaries and repetitions of a term, in a segment of 8M documents | Field data | At the fourth search for that term | Every query with it |
 | The first sixteenth of a term's documents in the order of a column | Field data | When a sort would cost twice as much, or at the fourth | Sorts of any query that needs the term |
 | The elements of a nested level, and their columns and postings | Field data | On first use | Nested queries, sorts and aggregations |
+| The [flat executor's](#the-flat-executor) rows, leads and prefixes of a text field | Field data, up to 7/8 of the limit of built values | By searches | That executor |
 | A keyword field's values by document | Field data | On first use | Sorts and aggregations |
 
 The system property `kavra.search.cache_bytes` sets the capacity, by default a sixth of the heap; 0
@@ -191,6 +207,7 @@ Searches build the column indexes and sorted prefixes, so a query takes about 1,
 
 `SearchPropertyTest` compares hits, scores, sort values, sources, counts and aggregations with a naive
 model, over random writes, flushes, merges, restarts, partition splits, time slices and cache sizes.
+`FlatSearchTest` compares the flat executor with the general one and with that model, and `FlatLimitsTest` checks its memory and its cancellation.
 `RepeatedSearchTest` compares repeated searches with ones that use no cache and no pruning, while the index changes.
 `CooccurrenceSearchTest` and `SortedPrefixTest` compare searches that use those indexes with exhaustive ones.
 `MatchAgreementIT` checks that searches, counts, scrolls and `_delete_by_query` select the same documents.
