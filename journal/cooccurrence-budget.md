@@ -72,6 +72,7 @@ The files of a node get the lower of two limits, and each segment gets the same 
 The first version took half of the free disk, which is 111 bytes a listing. The second ignored the memory. On 40 machines every node then had 6.1 GB of indexes, but 19.7 GB of files in a page cache of 16.7.
 The kernel evicts sources first, so each node had 1,000 to 1,400 major faults a second, and 67% of the searches waited for a source. The preloader did not help, because it stopped at a full page cache.
 With 2 GB less heap, the files exceeded the cache by 2 to 4%, and there were still 600 faults a second.
+With the limit and the preload, three inspected nodes of a new load had 17.1 to 17.5 GB of files, and at most 15 faults a second at the end of the run.
 
 A task empties its segment's caches, so files grow only by a fifth or more, and shrink only after two minutes at 115% of their target. That wait is 20 s during a load, and when a move does not fit, which also halves the disk limit.
 
