@@ -72,6 +72,38 @@ By the binomial distribution, a threshold would still cut the documents of a rep
 | An admitted item was dropped after 50 ms in the queue, which failed a search that 13 other shards had run | It waits for up to 250 ms |
 | A wide read preferred its fixed replica even to the coordinator's own. The first wave had hidden that. | The coordinator's own replica is the usual one |
 
+## Results
+
+Twelve nodes of 2 cores and 4 shards on one otherwise idle 32-core AMD EPYC virtual machine, with 2M listings and two updates for each search. The builds with frames also have
+live counts and the flat executor, so the gain is not that of frames alone. Each row has three runs. The first four alternated, in steps of 7 s after a warm-up of 40 s. The last three followed later, in steps of 10 s after 80 s.
+
+    bin/kavra bench small --nodes 12 --cores 0-23 --load-cores 24-31 --heap 4g --listings 2000000 --description-percent 10 \
+        --index-setting index.number_of_replicas=2 --seed 1 --connections 4096 --skip-model --warm-up-seconds 80 --rate 15000,20000,25000 --seconds 10
+
+| Build | Offered a second | Answered | p99, ms | CPU a search, µs |
+|---|---|---|---|---|
+| 0.5.0 | 8,000 | All | 28; 51; 28 | 1,844 to 2,005 |
+| Frames, with unbatched counting rounds | 10,000 | All | 29; 34; 31 | 1,202 to 1,389 |
+| | 15,000 | 13,784 to 14,650 | 90; 92; 73 | 1,358 to 1,433 |
+| | 20,000 | 18,673 to 19,494 | 96; 1,729; 92 | 1,090 to 1,186 |
+| With counts in frames, and the other changes above | 15,000 | All | 39; 44; 54 | 1,132 to 1,162 |
+| | 20,000 | 17,996 to 19,728 | 116; 140; 98 | 1,083 to 1,217 |
+| | 25,000 | 15,985 to 17,958 | 130; 166; 156 | 1,265 to 1,413 |
+
+In the last runs, warm-ups included, a frame had 8.7 items, 3.5% of the searches had a follow-up, 6% guessed wrongly and 25% counted first. The last two are high because the index is small.
+The JIT compiler used 540 to 580 s of CPU time, and the transport threads about 370 µs for each search, including replication and barriers.
+
+On 40 machines, those changes took the searches with a follow-up from between 56 and 67% to 5%.
+
+The aim of 25 µs a sub-request outside the leaf search is **missed**. On 40 machines, before the changes against follow-ups, the CPU profile of 14 shards gave about 73 µs: 27 on the workers,
+31 in the transport threads and 15 in the barrier's. On the workers, decoding the plan took 5 µs, encoding the reply 4, and reading the CPU clock 3. In the transport threads, system calls took a third.
+
+## What remains
+
+- Follow-ups are not batched.
+- Replies grant no credit, so a shard can still refuse a search that the others have run. The answered rate falls beyond the peak.
+- Pages with aggregations, highlights or `from` share frames, but always fetch. Their latency was not measured against 0.5.0.
+
 ## Tests
 
 `FrameTest` covers slow, failed, refused, cancelled and hedged items, and moves. `FrameScenarioTest` runs bursts under random faults with the invariant checkers, and counts

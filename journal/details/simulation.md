@@ -32,7 +32,7 @@ falls between two tasks, so it loses queued writes but does not tear one.
 Three to six nodes form a cluster and create an index. Clients write, delete, get, search and count
 through random nodes while 30 random events happen. Then all faults end. The cluster must become green
 and balanced within two simulated minutes, answer every pending request, and serve new ones. In half of the runs, searches take
-a frame, as on a busy node.
+a frame, as on a busy node. A fifth of the runs have feature version 5, where those searches take two waves.
 
 | Kind | Events |
 |---|---|

@@ -3,6 +3,7 @@ package com.kavra.search.simulation;
 import com.kavra.search.cluster.controller.ControllerSettings;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.shard.ShardSettings;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.replication.simulated.Simulator;
 import com.kavra.search.simulation.check.Checkers;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
@@ -91,6 +92,8 @@ public final class RandomRun {
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
         .withShard(
             comparesOften ? drawnShard.withComparisonInterval(Duration.ofSeconds(1)) : drawnShard)
-        .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT);
+        .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)
+        // Only a cluster that is not finalized searches in two waves.
+        .withFeatureVersion(seed % 5 == 4 ? FeatureVersion.V5 : FeatureVersion.LATEST);
   }
 }

@@ -45,7 +45,7 @@ final class FrameSender {
   FrameSender(RemoteShard shard, Transport transport, int shardCount, long firstRequestId) {
     this.shard = shard;
     this.transport = transport;
-    tickNanos = FrameBatcher.computeMinTickNanos(WaveSettings.DEFAULT, shardCount);
+    tickNanos = FrameBatcher.computeMinTickNanos(WaveSettings.DEFAULT.maxFrameDelay(), shardCount);
     nextRequestId = Frame.computeFrameRequestId(firstRequestId);
   }
 

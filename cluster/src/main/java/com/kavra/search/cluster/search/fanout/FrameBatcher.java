@@ -2,7 +2,6 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.ItemOutcome;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
@@ -49,7 +48,7 @@ public final class FrameBatcher<Q, R> {
   private final SerialExecutor executor;
   private final MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type;
   private final boolean forcesFrames;
-  private final WaveSettings settings;
+  private final Duration maxDelay;
   private final Map<IndexId, IndexQueue> queues = new ConcurrentHashMap<>();
 
   /** One read that may become an item of a frame. Its methods are called in the read's scope. */
@@ -68,16 +67,21 @@ public final class FrameBatcher<Q, R> {
     CompletableFuture<T> continueRead(List<NodeReply<ItemOutcome<R>>> replies, long waitNanos);
   }
 
+  /**
+   * @param maxDelay the longest wait of a read for its frame
+   * @param forcesFrames whether every read waits for a tick and travels in a frame, for tests
+   */
   public FrameBatcher(
       ReadDispatcher dispatcher,
       SerialExecutor executor,
       MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
-      WaveSettings settings) {
+      Duration maxDelay,
+      boolean forcesFrames) {
     this.dispatcher = dispatcher;
     this.executor = executor;
     this.type = type;
-    this.settings = settings;
-    forcesFrames = settings.forcesFrames();
+    this.maxDelay = maxDelay;
+    this.forcesFrames = forcesFrames;
   }
 
   /**
@@ -95,11 +99,8 @@ public final class FrameBatcher<Q, R> {
   }
 
   /** Returns the shortest time between two frames of a busy index, unless they are full. */
-  public static long computeMinTickNanos(WaveSettings settings, int shardCount) {
-    return Longs.min(
-        settings.maxFrameDelay().toNanos(),
-        USUAL_TICK_NANOS,
-        MIN_TICK_NANOS_PER_SHARD * shardCount);
+  public static long computeMinTickNanos(Duration maxDelay, int shardCount) {
+    return Longs.min(maxDelay.toNanos(), USUAL_TICK_NANOS, MIN_TICK_NANOS_PER_SHARD * shardCount);
   }
 
   /** Forgets the indices that have been deleted. */
@@ -177,7 +178,7 @@ public final class FrameBatcher<Q, R> {
 
     @GuardedBy("this")
     private long computeTickNanos() {
-      return Math.min(settings.maxFrameDelay().toNanos(), roundNanos / TICKS_PER_SLOW_ROUND);
+      return Math.min(maxDelay.toNanos(), roundNanos / TICKS_PER_SLOW_ROUND);
     }
 
     private void recordBatchEnd(long endedNumber, long sendNanos) {
@@ -191,7 +192,7 @@ public final class FrameBatcher<Q, R> {
                 * Math.clamp(
                     (roundNanos + stepNanos) / TICKS_PER_SLOW_ROUND,
                     USUAL_TICK_NANOS,
-                    Math.max(USUAL_TICK_NANOS, settings.maxFrameDelay().toNanos()));
+                    Math.max(USUAL_TICK_NANOS, maxDelay.toNanos()));
         if (endedNumber != batchNumber - 1) {
           return;
         }
@@ -200,7 +201,7 @@ public final class FrameBatcher<Q, R> {
           return;
         }
         long remainingNanos =
-            lastSendNanos + computeMinTickNanos(settings, plan.routes().size()) - nowNanos;
+            lastSendNanos + computeMinTickNanos(maxDelay, plan.routes().size()) - nowNanos;
         action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
       }
       action.run();

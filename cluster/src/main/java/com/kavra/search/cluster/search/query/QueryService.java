@@ -59,7 +59,11 @@ public final class QueryService {
     compiler = new SearchCompiler(environment.executor(), environment.blockingExecutor());
     batcher =
         new FrameBatcher<>(
-            dispatcher, environment.executor(), QueryMessages.FRAME, environment.waves());
+            dispatcher,
+            environment.executor(),
+            QueryMessages.FRAME,
+            environment.waves().maxFrameDelay(),
+            environment.waves().forcesFrames());
     environment.mapSource().addListener(batcher::retainIndices);
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
