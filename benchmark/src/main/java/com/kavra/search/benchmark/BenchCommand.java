@@ -16,6 +16,7 @@ import com.kavra.search.benchmark.engine.ShardBenchCommand;
 import com.kavra.search.benchmark.engine.StorageBenchCommand;
 import com.kavra.search.benchmark.features.CompareCommand;
 import com.kavra.search.benchmark.group.ProcessGroup;
+import com.kavra.search.benchmark.http.ReadinessProber;
 import com.kavra.search.benchmark.isolation.ScenarioKind;
 import com.kavra.search.benchmark.isolation.ScenarioResult;
 import com.kavra.search.benchmark.load.LoadGenerator;
@@ -147,6 +148,10 @@ public final class BenchCommand implements Callable<Integer> {
       checkArgument(
           configuration != Configuration.FULL_SIZE || !targetOptions.urls.isEmpty(),
           "full-size needs --url");
+      checkArgument(
+          !targetOptions.followsReadiness
+              || (!targetOptions.urls.isEmpty() && trafficOptions.scenarios.isEmpty()),
+          "--follow-readiness needs --url, and excludes --scenario");
       createCorpus(trafficOptions.seed);
       checkArgument(
           trafficOptions.scenarios.isEmpty()
@@ -202,8 +207,12 @@ public final class BenchCommand implements Callable<Integer> {
     ScalingResult scaling = null;
     List<ScenarioResult> scenarios = List.of();
     target.getShutdownLock().lock();
-    try (LoadGenerator generator =
-        new LoadGenerator(settings, group, state, checks, target::startMonitor, seed)) {
+    try (ReadinessProber _ =
+            targetOptions.followsReadiness
+                ? new ReadinessProber(target.getClient(), this::printLine)
+                : null;
+        LoadGenerator generator =
+            new LoadGenerator(settings, group, state, checks, target::startMonitor, seed)) {
       runner = new TrafficRunner(generator, trafficOptions, configuration, target, this::printLine);
       printLine("Latency is p50 / p99 / p99.9.");
       runner.warmUp();

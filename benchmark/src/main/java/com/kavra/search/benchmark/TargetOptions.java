@@ -23,6 +23,11 @@ final class TargetOptions {
   List<URI> urls = new ArrayList<>();
 
   @Option(
+      names = "--follow-readiness",
+      description = "Send traffic only to nodes that pass GET /_ready, as a load balancer does.")
+  boolean followsReadiness;
+
+  @Option(
       names = "--opensearch-home",
       paramLabel = "DIRECTORY",
       description = "Launch OpenSearch from this install directory instead of Kavra Search.")

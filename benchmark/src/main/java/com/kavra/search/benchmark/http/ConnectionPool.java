@@ -1,5 +1,7 @@
 package com.kavra.search.benchmark.http;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -89,18 +91,34 @@ public final class ConnectionPool {
     }
   }
 
-  /** If the nodes have changed, replaces each connection once it is idle, to spread them evenly. */
+  /**
+   * If the nodes have changed, gives each an equal share of the connections. It replaces only the
+   * connections beyond a share, each once it is idle, since connecting delays requests.
+   */
   public void setUrls(List<URI> newUrls) {
     if (newUrls.equals(urls)) {
       return;
     }
     urls = newUrls;
     nextUrlIndex = 0;
-    retiredConnections.addAll(connections);
-    while (!idleConnections.isEmpty()) {
-      releaseConnection(idleConnections.remove());
+    List<HttpConnection> usableConnections = new ArrayList<>(connections);
+    usableConnections.removeAll(retiredConnections);
+    int shareCount = Math.max(1, usableConnections.size() / urls.size());
+    Multiset<String> vacancies = HashMultiset.create();
+    urls.forEach(url -> vacancies.add(url.getAuthority(), shareCount));
+    for (HttpConnection connection : usableConnections) {
+      if (!vacancies.remove(connection.getAuthority())) {
+        retiredConnections.add(connection);
+        if (idleConnections.remove(connection)) {
+          releaseConnection(connection);
+        }
+      }
     }
-    openInitialConnections();
+    for (URI url : urls) {
+      for (int count = vacancies.setCount(url.getAuthority(), 0); count > 0; count--) {
+        openConnection(url);
+      }
+    }
   }
 
   public void submitExchange(Exchange exchange) {
@@ -193,6 +211,10 @@ public final class ConnectionPool {
   private void openConnection() {
     URI url = urls.get(nextUrlIndex);
     nextUrlIndex = (nextUrlIndex + 1) % urls.size();
+    openConnection(url);
+  }
+
+  private void openConnection(URI url) {
     connectingCount++;
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {

@@ -20,6 +20,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final ConnectionPool pool;
   private final Channel channel;
+  private final String authority;
   private final String headers;
   private @Nullable Exchange exchange;
   private @Nullable CompositeByteBuf body;
@@ -30,10 +31,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   HttpConnection(ConnectionPool pool, Channel channel, String authority) {
     this.pool = pool;
     this.channel = channel;
+    this.authority = authority;
     this.headers =
         " HTTP/1.1\r\nHost: "
             + authority
             + "\r\nContent-Type: application/json\r\nContent-Length: ";
+  }
+
+  String getAuthority() {
+    return authority;
   }
 
   void sendRequest(Exchange newExchange) {
