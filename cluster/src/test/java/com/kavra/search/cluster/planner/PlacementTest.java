@@ -148,6 +148,13 @@ class PlacementTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void ringsConvergeAfterRandomChangesThatInterruptEachOther(long seed) {
+    model.dataDemand = 100;
+    convergesAfterRandomChangesThatInterruptEachOther(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void convergesAfterRandomChangesThatInterruptEachOther(long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     model.addNodes(random.nextInt(3, 20), 1);

@@ -10,6 +10,7 @@ import com.kavra.search.simulation.cluster.SimulationSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard has lost a voter, and every node fails to copy it. */
 final class FailedRepairScenarioTest {
@@ -46,8 +47,18 @@ final class FailedRepairScenarioTest {
 
   @Test
   void partitionsLeaveTheShardForShardsWithAllCopies() {
+    assertPartitionsLeave(/* minShardCount= */ 1, /* maxPartitionCount= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail("A shard that index.number_of_shards requires keeps its share of the partitions")
+  void partitionsLeaveAShardThatTheIndexRequires() {
+    assertPartitionsLeave(/* minShardCount= */ 2, /* maxPartitionCount= */ 3);
+  }
+
+  private static void assertPartitionsLeave(int minShardCount, int maxPartitionCount) {
     SimulatedCluster cluster = SimulatedCluster.start(/* seed= */ 1, 6, SimulationSettings.DEFAULT);
-    cluster.createIndex(10, 1);
+    cluster.createIndex(10, minShardCount);
     ShardInfo shard = cluster.getNewestMap().getShards(cluster.getIndex().id()).getLast();
     List<SimulatedNode> voters =
         cluster.getNodes().stream()
@@ -65,8 +76,13 @@ final class FailedRepairScenarioTest {
     voters.getLast().crash();
     cluster.getSimulator().runFor(Duration.ofMinutes(3));
 
-    assertThat(cluster.getNewestMap().getRouting(shard.indexId()).getPartitionsByShard())
-        .doesNotContainKey(shard.id());
+    assertThat(
+            cluster
+                .getNewestMap()
+                .getRouting(shard.indexId())
+                .getPartitionsByShard()
+                .getOrDefault(shard.id(), List.of()))
+        .hasSizeLessThanOrEqualTo(maxPartitionCount);
   }
 
   private static boolean isHost(SingleShardScenario scenario, List<NodeId> ids, String host) {

@@ -322,7 +322,7 @@ final class UpgradeScenarioTest {
   private static List<Arguments> listCases() {
     List<Arguments> cases = new ArrayList<>();
     for (int round = 0; round < SEED_COUNT; round++) {
-      for (FeatureVersion initialVersion : List.of(V3, V5)) {
+      for (FeatureVersion initialVersion : List.of(V3, FeatureVersion.V4, V5)) {
         for (Step step : Step.values()) {
           for (Fault fault : Fault.values()) {
             cases.add(Arguments.of(step, fault, (long) cases.size(), initialVersion));

@@ -20,7 +20,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two-wave searches of 13 shards, with 10 ms on every link. */
 final class WaveScenarioTest {
@@ -79,9 +78,9 @@ final class WaveScenarioTest {
 
   /** The searches are 5 ms apart, so the fault meets each of their phases. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noSearchFailsWhenAnotherNodeStops(boolean isCrash) {
-    startCluster(FeatureVersion.V5);
+  @CsvSource({"V5, false", "V5, true", "V6, false", "V6, true"})
+  void noSearchFailsWhenAnotherNodeStops(FeatureVersion version, boolean isCrash) {
+    startCluster(version);
     for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {
       simulator.schedule(
           ROUND_TRIP.multipliedBy(4), isCrash ? node::crash : node.getProcess()::pause);
