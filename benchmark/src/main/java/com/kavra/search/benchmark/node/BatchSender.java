@@ -44,7 +44,10 @@ import java.util.stream.Stream;
  * its transport.
  */
 final class BatchSender {
-  /** A probe follows the acknowledgement of one batch in this many. */
+  /**
+   * A probe follows the acknowledgement of one batch in {@code PROBE_PERIOD}, and of each batch of
+   * the first period, so that a short run on a slow node also checks read-after-write.
+   */
   private static final int PROBE_PERIOD = 32;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -117,7 +120,7 @@ final class BatchSender {
                   updates.stream(),
                   outcomes.stream(),
                   (update, outcome) -> recordOutcome(update, outcome, arrivalNanos));
-              if (sequenceNumber % PROBE_PERIOD == 0
+              if ((sequenceNumber < PROBE_PERIOD || sequenceNumber % PROBE_PERIOD == 0)
                   && outcomes.getLast() instanceof OperationOutcome.Success) {
                 sendProbe(updates.getLast());
               }

@@ -51,7 +51,9 @@ final class FailedRepairScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("A shard that index.number_of_shards requires keeps its share of the partitions")
+  @ExpectedToFail(
+      value = "a shard that index.number_of_shards requires keeps its partitions",
+      withExceptions = AssertionError.class)
   void partitionsLeaveAShardThatTheIndexRequires() {
     assertPartitionsLeave(/* minShardCount= */ 2, /* maxPartitionCount= */ 3);
   }
