@@ -321,7 +321,10 @@ final class Controller {
           case JobChange.Register(Job job) ->
               commitOnce(received, map -> JobPlanner.planRegistration(map, job));
           case JobChange.TakeOver takeOver ->
-              commitOnce(received, map -> JobPlanner.planTakeOver(map, takeOver));
+              commitOnce(
+                  received,
+                  map ->
+                      JobPlanner.planTakeOver(map, takeOver, context.mayLackChangesOfShards(map)));
           // Checkpoints are numbered, and too frequent for the map's record of applied requests.
           case JobChange.Checkpoint checkpoint ->
               context.committer().commitChanges(map -> JobPlanner.planCheckpoint(map, checkpoint));

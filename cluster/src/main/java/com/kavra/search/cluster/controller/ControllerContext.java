@@ -35,6 +35,11 @@ record ControllerContext(
     return environment.executor().getMonotonicNanos();
   }
 
+  /** Like {@link ClusterMap#mayLackChangesOfShards}, also before the map has the recovery. */
+  boolean mayLackChangesOfShards(ClusterMap map) {
+    return map.mayLackChangesOfShards() || hasUnrecordedRecovery(map);
+  }
+
   /**
    * Returns whether the metadata group's voters were forced in a recovery that {@code map} lacks.
    */

@@ -60,8 +60,19 @@ final class JobPlanner {
     planner.advanceEpoch(destination);
   }
 
-  static List<MapChange> planTakeOver(ClusterMap map, JobChange.TakeOver takeOver) {
+  /**
+   * With {@code isMapRecovered}, the map may lack the job's progress or end, so the job must not
+   * write before the recovery has cancelled it. A swap copies nothing, and the recovery awaits it.
+   */
+  static List<MapChange> planTakeOver(
+      ClusterMap map, JobChange.TakeOver takeOver, boolean isMapRecovered) {
     Job job = resolveAttempt(map, takeOver.jobId(), takeOver.attempt());
+    if (isMapRecovered
+        && !job.state().isCancelled()
+        && job.state().cutover() != JobState.Cutover.SWAPPING) {
+      throw ErrorType.UNAVAILABLE.createException(
+          "task [%s] must wait for the recovery of the metadata group", job.getTaskId());
+    }
     return List.of(
         new MapChange.PutJobState(job.id(), job.state().withNextAttempt(takeOver.owner())));
   }

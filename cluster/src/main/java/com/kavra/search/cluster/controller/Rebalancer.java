@@ -239,7 +239,7 @@ final class Rebalancer {
 
   /** A recovered map may lack the moves into a shard until the recovery has asked every shard. */
   private boolean mayLackPartitions(ClusterMap map) {
-    return map.mayLackChangesOfShards() || context.hasUnrecordedRecovery(map);
+    return context.mayLackChangesOfShards(map);
   }
 
   /** A shard that has never been active has no retry to answer, and may never have a majority. */
