@@ -74,3 +74,13 @@ No change makes such a machine fast, so the leader must not wait for it.
 | The same beside searches | Rejected. A write needs a majority that has *applied* it, so the loss of another voter stops writes until this one has caught up. A load can wait for minutes, and a shop cannot. |
 
 The load then ends at the speed of each shard's faster two copies. The slow copy serves later, and health is yellow until then.
+
+One shard on three nodes of 4, 4 and 2 cores, with 2M listings of 340 bytes from `kavra bench full-size`, in three alternating runs. Another cluster used the same disk. The new build, 200bfb62,
+has all changes of this page, no warm-up during the load, and that day's changes to segments, so their gains were not measured apart.
+
+| Seconds | Release 0.5.0 | 200bfb62 |
+|---|---|---|
+| Load | 52; 29; 28 | 18; 21; 26 |
+| Load, catching up and merges | 82; 75; 65 | 71; 79; 70 |
+
+The small node led in the runs of 52 and 26 s, as far as their ends show. The time until every copy has merged did not fall: the small node still does all of its work. The aim was a third.

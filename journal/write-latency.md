@@ -54,12 +54,15 @@ The price is that a repricing slower than the allowance is not paced, and a fast
 Three nodes of 4 cores, 500,000 listings, 10,000 searches and 20,000 updates a second for 15 s, in three alternating runs on a quiet machine. The new build, 93ec1e50, also has that day's
 changes to searches, among them the live counts, for which the writer analyzes the old text of each changed listing.
 
-| Write p50 / p99, ms | Release 0.5.0 | 93ec1e50 |
+| Write p50 / p99, ms | Release 0.5.0 | The new build |
 |---|---|---|
 | Bulks of 500 | 11 / 22; 10 / 20; 11 / 25 | 14 / 29; 14 / 35; 21 / 57 |
 | Bulks of 2,000 | 40 / 72; 36 / 71; 46 / 123 | 35 / 66; 33 / 86; 47 / 104 |
+| Bulks of 600, at 15,000 searches and 30,000 updates a second (200bfb62) | 14 / 31; 13 / 30; 13 / 33 | 17 / 44; 18 / 57; 14 / 38 |
 
-So this shows no gain. At that rate searches were not congested, and the old pacer let the feed through; we had expected it to bind. The rate near the peak, where it does, was not measured.
+So bulks of 500 and 600 became slower, and two of six runs missed 50 ms. We had expected the old pacer to delay the feed at these rates, and it did not; the seconds that it cost nearer
+to the peak were not reproduced, so the allowance has no measured gain. The slowdown was not isolated. In a profile, subtracting old texts from the live counts was 27% of the CPU time
+of applying, or 3 µs for each update, all in the serial term stage. Moving that analysis to the threads that prepare documents is the next step.
 Bulks of 2,000 miss 50 ms: parsing, applying and rendering run in sequence, and bulks that arrive together queue for one writer thread.
 
 ## Slow leaders
