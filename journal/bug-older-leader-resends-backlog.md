@@ -34,6 +34,6 @@ With the fix, CI failed once more with the same message, and kept no node logs. 
 
 So the step that failed is not known. Only between old nodes is the number of resends unbounded, and no change to this release can reach that.
 
-`BalancedClient` now repeats a write that gets this 429 if both ends of the full queue run an old release. Every other failure still fails the test, and its message names the releases.
+Release 0.6.0 runs beside no such leader, so the throttle of rejections is gone, and `BalancedClient` again accepts no failure.
 
-**Test.** `StaleRejectionTest`. One gap gave 81 rejections, and now gives one.
+**Test.** `StaleRejectionTest` keeps the case of lost rejections. Its leader kept its term only because of the throttle, which was already off at feature version 5.

@@ -13,4 +13,4 @@ The tester's case then had a leader for every shard after 42 s, on three busy co
 
 **Cost.** The logs are still read for each peer. A request that is lost without a failure of its connection is repeated only after 10 s, or after as long as the voter has been silent.
 
-**Test.** `SlowLogPositionScenarioTest`, whose four cases failed before the fix.
+**Test.** `SlowLogPositionScenarioTest` had four cases that failed before the fix. Release 0.6.0 deleted it with the code that it covered.

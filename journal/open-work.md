@@ -1,8 +1,37 @@
 # Open work
 
-What is left after release 0.5.0, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
+What is left for release 0.6.0, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
+
+## The main job
+
+[The run on 40 machines](forty-machines-with-frames.md#what-stands-in-the-way) has the measurements. Release 0.6.0 has not run at full size.
+
+1. **Balance time, not bytes.** In both clusters one shard had all its copies on slow machines, and it made nearly all of the tail and the refusals. The planner must separate slow machines, and use a spare as a search replica.
+2. **Credit.** A shard refuses searches that the others have run, so the answered rate falls beyond the peak.
+3. **The query costs 186 µs on real nodes, against 75 with the fetch.** Column sorts are 45% of it. Find why the general executor's share grows once the search cache is full.
+   Build the forward index during the merge and keep it when co-occurrence parts change, since a restarted shard is now slower than in 0.5.0. On 0.5.0's files the flat executor gained nothing.
+4. **The rest of a sub-request costs 63 µs, against 25,** mostly in system calls and hand-offs between threads. Follow-ups are not batched, and pages with facets or highlights always fetch.
+5. **Writes wait for their slowest shard,** with a p99 of 114 to 750 ms on 40 machines.
+6. **The bulk load** still leaves 44% of the cores idle.
+7. Small, busy indices guess their statistics wrongly in 6% of the searches, and count first in 25%.
+8. Facets and long descriptions are not on the flat path. No cache or tier has been deleted, and no byte of the sources or of `documents` recovered.
+
+Not run: `bin/record-main-job`, `bench node` at 38M and above, storefront pages and an idle request against 0.5.0, the small cluster against OpenSearch, a generator with real word frequencies, and a day of updates at full size.
+
+## Not started for 0.6.0
+
+- Growth by batched cutovers and splits, and the cost of many generations.
+- Cold starts, and overload at ten times the peak.
+- Updates in place of keywords and variants, loops in scripts, and stored ordinals.
+- Vectors and hybrid search. The [field-type interface](../docs/internals/field-types.md) exists.
+- Ranking models, and the explanation of a missing listing.
+- The fixtures of format 6, and moving `details/` into the manual.
 
 ## Lost data and wrong answers
+
+- The README lists bugs of 0.6.0 that have no expected-failure test yet: live counts after a change of Unicode, three kinds of table in the importer, and a segment that is too large for its rewrite.
+- A live reindex forgets the versions of earlier deletes. A remote scroll that advances behind a 502 fails its job.
+- A buffer chunk of over 400,000 documents with nearly 40 tokens each may throw at a page boundary of `TokenRows`. That was read in the code, and cannot give a wrong hit.
 
 - Leads that no tester has tried, for recoveries: A survivor with a damaged checkpoint is not merged. A late duplicate of a first part can void the merge of a document over 15 MB.
   No test covers a recovery of the metadata group beside a search that skips its confirmation. A second crash inside `LogStore.open` may leave a disk unproven.
@@ -13,7 +42,12 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 
 ## Crashes, stalls and health
 
-- `RollingUpgradeIT` restarts an older follower under an older leader twice, where [resent backlogs](bug-older-leader-resends-backlog.md) can still give a write 429. The test accepts only that failure, which no run has reproduced in it.
+- Data that 0.4.0 or an earlier release last ran serves only once each voter has started, or after `kavra recover`. The design asked for service with a minority down.
+- `bin/test --long FaultToleranceIT -Dfaults.seed=60601 -Dfaults.count=60` missed its progress limit of two minutes once, at a load average of 230 on 32 cores, with no violation in its history.
+  A killed node did not answer for 90 s during the same overload. Neither is explained.
+- Testers have not tried segments of over 400,000 documents, co-occurrence parts on a full disk, the eviction of live counts, `dfs_query_then_fetch`, `index.gc_deletes`, or the leadership transfer after a loss of CPU.
+- Rings remain for data that does not fit the complete groups. Without one, a shard that the index requires keeps its partitions while its repair fails.
+- The neighbours of a fatal search in its frame can get its 429.
 - An export stays on its disk while its target lacks space, so nodes that each wait for the other can still [stop a repair](bug-waiting-export-blocks-repair.md#limits). No run has shown that.
 - The [backstops](allocation-guard.md#limits) miss small objects in a loop without a poll. [Work that ends nodes](bug-crash-spreads.md#limits) still ends each coordinator that a client tries.
 - A hung disk during a reboot of all three voters stops them until it returns. Draining one of six nodes at 65% of the column limit took over four minutes for 9,600 documents.
@@ -23,30 +57,27 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 - The copy of a checkpoint ignores running merges.
 - `FullClusterGrowthIT` has passed three times. Its estimate of twice the size for an imported partition is not measured.
 
-## Costs and gaps of the release
+## Gaps of release 0.5.0
 
-- **Scored searches cost [11 to 34% more CPU](cost-of-fixes.md#release-050),** and at 18,000 a second the main job mostly misses 50 ms, with [all cores busy](admission.md#larger-nodes-and-several-shards). [Replies that carry the counts](statistics-of-the-documents.md) would save a round and change no score. The capacity estimate is still that of 0.4.0.
 - Never shown: a snapshot on NFS with default caching. [Different time zone data](bug-time-zone-data-differs.md) was not run on two JDKs.
 - Most [long runs](fault-testing.md#release-050) precede the last four fixes.
 - Untried by testers: the limits on tasks and uploads that end nodes, overload in a cluster of mixed releases, and Kafka Connect under faults. Spring Data did not finish six saves within 60 s through a cut-off node, for an unknown reason.
 - `StaleMapIT` has no API keys, and its node is cut off from all others.
-- Weaker tests: Only `CountTableTest` covers an overflowing statistics version. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
+- Weaker tests: `FrameTest` skips its check for open snapshots after a crash. Many new tests of the planner, the replica comparison and client requests were never run without their fixes.
 
 ## Slower since 0.3.0
 
 - **The main job has a lower peak.** It [held 22,000 searches a second](cost-of-fixes.md) in none of three runs, and 0.3.0 in two. CPU differs by at most 4% on a quiet host, and the cause is unknown.
-- A first bulk load of 2M listings is [20 to 29% slower](cost-of-fixes.md), because the synthetic warm-up takes 45 s of CPU on each node. Without it, nodes are cold after a load.
 - [Batch writes](admission.md#open) beside searches get too little capacity.
 - [Some searches of real titles](search-indexes-on-real-titles.md#speed), above all phrases with `collapse`. Only four of the 52 slower shapes were profiled.
 - [Cold nodes of 2 cores](restart-warm-up.md#on-an-idle-machine) miss 50 ms after a load or a crash, and in a few windows of a restart. Larger nodes are unmeasured.
 
-## The cost of a search
+## The cost of a search in the general executor
 
 - [On a quiet machine](cooccurrence-index.md#result), 42M listings in two segments take 197 µs against a goal of 170.
 - At 150M listings a sub-request falls below 350 µs only after some 600,000 searches, and without updates. With them, a busy machine gave 431 µs on the workers and 547 in all.
 - Searches sorted by a column take about half of the time. Then come phrase counts, any-word searches with a rare word, and probes of category and brand filters.
 - Allocation matters at 24 cores, and no site has over 5% of it.
-- Each coordinator now keeps to one replica of a shard, and the first wave has one shard. What the lost cache affinity and the weaker threshold cost on large shards is unmeasured.
 - The co-occurrence files add half to a shard's size, and long fields have none. A day of updates on a small disk ran only in a small test. See the [untried options](cooccurrence-budget.md#untried).
 - No change was measured by itself at 150M. Plain Lucene was not run on the same shard.
 - A fuzzy text costs 2.9 to 7.7 times a plain one at 20M listings, against a goal of 3 ([options](fuzzy-expansion.md)).
@@ -92,7 +123,7 @@ What is left after release 0.5.0, most urgent first. The README's [known issues]
 - No test fills the disk of a copy that the planner added.
 - Searchkick and Shopware have not run since geo fields and `composite` were added.
 
-## Not started
+## Other missing features
 
 - S3 with instance roles, and against a remote service; administrators that are limited to indices; a run on Kubernetes.
 - The `script` query, `script_fields`, decay functions in scripts, `icu_transform`, ICU collation and `kuromoji_number`.
