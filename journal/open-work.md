@@ -11,12 +11,13 @@ What is left for release 0.6.0, most urgent first. The README's [known issues](.
 3. **The query costs 186 µs on real nodes, against 75 with the fetch.** Column sorts are 45% of it. Find why the general executor's share grows once the search cache is full.
    Build the forward index during the merge and keep it when co-occurrence parts change, since a restarted shard is now slower than in 0.5.0. On 0.5.0's files the flat executor gained nothing.
 4. **The rest of a sub-request costs 63 µs, against 25,** mostly in system calls and hand-offs between threads. Follow-ups are not batched, and pages with facets or highlights always fetch.
-5. **Writes wait for their slowest shard,** with a p99 of 114 to 750 ms on 40 machines.
+5. **Writes wait for their slowest shard,** with a p99 of 114 to 750 ms on 40 machines. **On one machine a feed's p99 is worse than in 0.5.0.**
+   `CountUpdater.subtractTexts` is 27% of the CPU of applying, in the serial stage. Move that analysis to the preparing threads, and measure again.
 6. **The bulk load** still leaves 44% of the cores idle.
 7. Small, busy indices guess their statistics wrongly in 6% of the searches, and count first in 25%.
 8. Facets and long descriptions are not on the flat path. No cache or tier has been deleted, and no byte of the sources or of `documents` recovered.
 
-Not run: `bin/record-main-job`, `bench node` at 38M and above, storefront pages and an idle request against 0.5.0, the small cluster against OpenSearch, a generator with real word frequencies, and a day of updates at full size.
+Not run: `bin/record-main-job`, the loads on 12 nodes, `bench node` at 38M and above, storefront pages and an idle request against 0.5.0, the small cluster against OpenSearch, a generator with real word frequencies, and a day of updates at full size.
 
 ## Not started for 0.6.0
 
@@ -29,7 +30,7 @@ Not run: `bin/record-main-job`, `bench node` at 38M and above, storefront pages 
 
 ## Lost data and wrong answers
 
-- The README lists bugs of 0.6.0 that have no expected-failure test yet: live counts after a change of Unicode, three kinds of table in the importer, and a segment that is too large for its rewrite.
+- The README lists bugs of 0.6.0 that have no expected-failure test yet: live counts after a change of Unicode, and a segment that is too large for its rewrite.
 - A live reindex forgets the versions of earlier deletes. A remote scroll that advances behind a 502 fails its job.
 - A buffer chunk of over 400,000 documents with nearly 40 tokens each may throw at a page boundary of `TokenRows`. That was read in the code, and cannot give a wrong hit.
 
@@ -45,6 +46,8 @@ Not run: `bin/record-main-job`, `bench node` at 38M and above, storefront pages 
 - Data that 0.4.0 or an earlier release last ran serves only once each voter has started, or after `kavra recover`. The design asked for service with a minority down.
 - `bin/test --long FaultToleranceIT -Dfaults.seed=60601 -Dfaults.count=60` missed its progress limit of two minutes once, at a load average of 230 on 32 cores, with no violation in its history.
   A killed node did not answer for 90 s during the same overload. Neither is explained.
+- `RollbackScenarioTest` and `TightClusterTest` each failed on one seed in early builds of the new write path, for an unknown reason. They later passed 31 and 20 seeds.
+  The fix of piled-up apply tasks, and the handover by a lagging leader, have no test.
 - Testers have not tried segments of over 400,000 documents, co-occurrence parts on a full disk, the eviction of live counts, `dfs_query_then_fetch`, `index.gc_deletes`, or the leadership transfer after a loss of CPU.
 - Rings remain for data that does not fit the complete groups. Without one, a shard that the index requires keeps its partitions while its repair fails.
 - The neighbours of a fatal search in its frame can get its 429.

@@ -2,6 +2,7 @@ package com.kavra.search.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A damaged or ambiguous file gives its right rows or an error, never other rows. */
 final class ImportDamagedFileTest extends ImportTestCase {
@@ -71,6 +74,38 @@ final class ImportDamagedFileTest extends ImportTestCase {
   void groupedIntegerGetsANote(String cell) throws IOException {
     assertThat(runImport(writeFile("a.csv", "id;v\n1;" + cell))).isZero();
     assertThat(messages.toString()).contains("[" + cell + "] in column [v] is read as one number");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one common column name is evidence of a header",
+      withExceptions = AssertionError.class)
+  void refusesAFirstRowWithACellLikeAColumnName() throws IOException {
+    assertFileIsRefused("Oak desk,product\nSteel lamp,accessory\nGlass vase,decoration\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ten cells with line breaks show deliberate quoting",
+      withExceptions = AssertionError.class)
+  void refusesStrayQuotesAmongManyCellsWithLineBreaks() throws IOException {
+    String quotedRows =
+        IntStream.range(0, 12).mapToObj(id -> id + ",Desk,\"Oak\nSeats six\"\n").collect(joining());
+
+    assertFileIsRefused(
+        "id,title,note\n" + quotedRows + "20,\"Luna lamp,red\n21,Desk,oak\n22,27\",blue\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its header looks like a row of text",
+      withExceptions = AssertionError.class)
+  void refusesASecondTableWithOtherColumns() throws IOException {
+    assertFileIsRefused("title,brand\nOak desk,Acme\n\nwarehouse,city\nNorth,Leeds\n");
+  }
+
+  private void assertFileIsRefused(String content) throws IOException {
+    assertThat(runCommand(List.of(writeFile("a.csv", content).toString()))).isOne();
   }
 
   static Stream<Arguments> listRefusedFiles() {
