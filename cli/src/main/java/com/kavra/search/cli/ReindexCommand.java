@@ -83,7 +83,6 @@ final class ReindexCommand implements Callable<Integer> {
 
   /** A destination has one task at a time. */
   private @Nullable JsonNode findRunningTask(RestClient client) {
-
     return client
         .get("/_tasks?group_by=none")
         .requireSuccess()
