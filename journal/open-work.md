@@ -13,11 +13,11 @@ What is left for release 0.6.0, most urgent first. The README's [known issues](.
 4. **The rest of a sub-request costs 63 µs, against 25,** mostly in system calls and hand-offs between threads. Follow-ups are not batched, and pages with facets or highlights always fetch.
 5. **Writes wait for their slowest shard,** with a p99 of 114 to 750 ms on 40 machines. **On one machine a feed's p99 is worse than in 0.5.0.**
    `CountUpdater.subtractTexts` is 27% of the CPU of applying, in the serial stage. Move that analysis to the preparing threads, and measure again.
-6. **The bulk load** still leaves 44% of the cores idle.
+6. **The bulk load** still leaves 44% of the cores idle. Three nodes serve about 8 times OpenSearch's rate, against 20, and beyond their peak the p99 is worse than in 0.5.0.
 7. Small, busy indices guess their statistics wrongly in 6% of the searches, and count first in 25%.
 8. Facets and long descriptions are not on the flat path. No cache or tier has been deleted, and no byte of the sources or of `documents` recovered.
 
-Not run: `bin/record-main-job`, the loads on 12 nodes, `bench node` at 38M and above, storefront pages and an idle request against 0.5.0, the small cluster against OpenSearch, a generator with real word frequencies, and a day of updates at full size.
+Not run: `bin/record-main-job`, the loads on 12 nodes, `bench node` at 38M and above, storefront pages and an idle request against 0.5.0, OpenSearch beside this build, a generator with real word frequencies, and a day of updates at full size.
 
 ## Not started for 0.6.0
 
