@@ -388,6 +388,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
   }
 
   /** Called on any thread. */
+  void renewLogLease(NodeId peer, long neededIndex) {
+    context.executor().execute(() -> checkpointScheduler.renewLogLease(peer, neededIndex));
+  }
+
+  /** Called on any thread. */
   void endCheckpointLease(NodeId peer) {
     context.executor().execute(() -> checkpointScheduler.endLease(peer));
   }

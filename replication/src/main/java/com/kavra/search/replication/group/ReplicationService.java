@@ -446,6 +446,12 @@ public final class ReplicationService {
         GroupMessages.RENEW_CHECKPOINT_LEASE,
         (sender, groupId) -> runIfOpen(groupId, replica -> replica.renewCheckpointLease(sender)));
     transport.registerOneWay(
+        GroupMessages.RENEW_LOG_LEASE,
+        (sender, request) ->
+            runIfOpen(
+                request.groupId(),
+                replica -> replica.renewLogLease(sender, request.neededIndex())));
+    transport.registerOneWay(
         GroupMessages.END_CHECKPOINT_LEASE,
         (sender, groupId) -> runIfOpen(groupId, replica -> replica.endCheckpointLease(sender)));
     transport.registerOneWay(

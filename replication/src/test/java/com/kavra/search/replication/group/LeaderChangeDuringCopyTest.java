@@ -9,8 +9,6 @@ import com.kavra.search.replication.simulated.SimulatedNetwork.Hold;
 import com.kavra.search.replication.simulated.Simulator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A new learner downloads one checkpoint, although the voters write later ones meanwhile. */
 final class LeaderChangeDuringCopyTest {
@@ -36,9 +34,6 @@ final class LeaderChangeDuringCopyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the source of a checkpoint retains the log entries that follow it",
-      withExceptions = AssertionFailedError.class)
   void learnerInstallsOneCheckpointAfterALeaderChange() {
     Hold chunkRequests = startHeldDownload();
     appendEntries(firstLeader);

@@ -1,5 +1,6 @@
 package com.kavra.search.replication.group.checkpoint;
 
+import com.google.common.primitives.Longs;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.replication.ReplicationSettings;
@@ -65,7 +66,7 @@ public final class CheckpointScheduler {
 
   /**
    * A copy starts from a recent checkpoint, because the log after it is sent to each peer
-   * separately.
+   * separately, and the other voters must still have it.
    */
   private static final int LEASE_THRESHOLD_DIVISOR = 8;
 
@@ -86,6 +87,7 @@ public final class CheckpointScheduler {
 
   private final ObsoleteEntryTracker obsoleteEntries;
   private final Map<NodeId, Lease> leases = new TreeMap<>();
+  private final LogLeases logLeases;
 
   /** Applied indexes, oldest first, that divide the retained bytes into equal parts. */
   private final Deque<Long> retentionMarks = new ArrayDeque<>();
@@ -113,6 +115,7 @@ public final class CheckpointScheduler {
     this.stateMachine = stateMachine;
     this.appliedState = appliedState;
     this.obsoleteEntries = new ObsoleteEntryTracker(log, stateMachine);
+    this.logLeases = new LogLeases(context, log, Duration.ofNanos(LEASE_NANOS));
     this.durableCheckpoint = recoveredCheckpoint;
     this.nextAttemptNanos = context.getMonotonicNanos();
     this.lastCheckpointNanos = nextAttemptNanos;
@@ -150,6 +153,11 @@ public final class CheckpointScheduler {
       if (lease != null && nowNanos - lease.expiryNanos > 0) {
         endLease(peer);
       }
+    }
+    requestLogLeases();
+    logLeases.requestLeasesUntilCaughtUp();
+    if (logLeases.removeExpiredLeases()) {
+      truncateLog();
     }
     obsoleteEntries.onTick();
     boolean hasObsoleteEntries =
@@ -238,6 +246,11 @@ public final class CheckpointScheduler {
     long expiryNanos = context.getMonotonicNanos() + LEASE_NANOS;
     leases.computeIfPresent(
         peer, (_, lease) -> new Lease(lease.offer, lease.neededIndex, expiryNanos));
+  }
+
+  /** Retains the log from {@code neededIndex} on for {@code peer}, while the disk has space. */
+  public void renewLogLease(NodeId peer, long neededIndex) {
+    logLeases.grantLease(peer, neededIndex);
   }
 
   /**
@@ -335,7 +348,10 @@ public final class CheckpointScheduler {
     boolean isOutdated =
         leases.isEmpty()
             && lastWriteDurationNanos < CheckpointDownloader.LEASE_REQUEST_TIMEOUT.toNanos()
-            && bytesSinceCheckpoint > settings.checkpointLogBytes() / LEASE_THRESHOLD_DIVISOR;
+            && bytesSinceCheckpoint
+                > Math.min(
+                    settings.checkpointLogBytes() / LEASE_THRESHOLD_DIVISOR,
+                    settings.retainedLogBytes() / 2);
     return writeUnlessCovered(isOutdated ? appliedState.get().getIndex() : minimumIndex)
         .thenApply(checkpoint -> createLease(peer, checkpoint));
   }
@@ -348,7 +364,15 @@ public final class CheckpointScheduler {
     context.fileTransfer().share(name, stateMachine.pinCheckpoint());
     leases.put(
         peer, new Lease(offer, offer.index() + 1, context.getMonotonicNanos() + LEASE_NANOS));
+    requestLogLeases();
     return offer;
+  }
+
+  private void requestLogLeases() {
+    leases.values().stream()
+        .mapToLong(Lease::neededIndex)
+        .min()
+        .ifPresent(logLeases::requestLeases);
   }
 
   private void releaseLease(NodeId peer) {
@@ -369,7 +393,8 @@ public final class CheckpointScheduler {
           Math.max(
               hasFullRetention ? retentionMarks.element() : 1,
               obsoleteEntries.getLastObsoleteIndex() + 1);
-      firstRetainedIndex = Math.min(firstRetainedIndex, retentionIndex);
+      firstRetainedIndex =
+          Longs.min(firstRetainedIndex, retentionIndex, logLeases.getFirstNeededIndex());
     }
     for (Lease lease : leases.values()) {
       firstRetainedIndex = Math.min(firstRetainedIndex, lease.neededIndex);

@@ -50,6 +50,11 @@ public final class GroupMessages {
   /** A checkpoint that stays shared while the requester renews its lease. */
   public record CheckpointOffer(String fileSetName, long index) {}
 
+  /**
+   * {@code neededIndex} is the first log entry that a replica lacks after its copy of a checkpoint.
+   */
+  public record LogLeaseRequest(GroupId groupId, long neededIndex) {}
+
   /** One read barrier round between two nodes: the applied index of each listed group. */
   public static final MessageType<List<GroupId>, long[]> APPLIED_INDEXES =
       new MessageType<>(
@@ -134,6 +139,10 @@ public final class GroupMessages {
 
   public static final OneWayMessageType<GroupId> RENEW_CHECKPOINT_LEASE =
       new OneWayMessageType<>("group.renew_checkpoint_lease", GroupId.CODEC);
+
+  /** Since feature version 6. */
+  public static final OneWayMessageType<LogLeaseRequest> RENEW_LOG_LEASE =
+      new OneWayMessageType<>("group.renew_log_lease", Codec.ofRecord(LogLeaseRequest.class));
 
   /** Tells a source that its leased checkpoint does not fit the sender's disk. */
   public static final OneWayMessageType<GroupId> END_CHECKPOINT_LEASE =
