@@ -12,6 +12,7 @@ import com.kavra.search.model.cluster.IndexDefinition;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.cluster.StoredPipeline;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -61,6 +62,11 @@ public interface ClusterAdmin {
   CompletableFuture<Void> putTemplate(IndexTemplate template, boolean mustBeNew);
 
   CompletableFuture<Void> deleteTemplates(IndexTemplate.Kind kind, String namePattern);
+
+  /** Stores or replaces a search pipeline. */
+  CompletableFuture<Void> putSearchPipeline(StoredPipeline pipeline);
+
+  CompletableFuture<Void> deleteSearchPipelines(String namePattern);
 
   /** Creates an index from the matching templates, unless an index or alias has that name. */
   CompletableFuture<Void> autoCreateIndex(String name);

@@ -157,7 +157,7 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientOfferCases, JavaC
   }
 
   @Test
-  void searchesWordsAndVectorsWithFacetsAndCollapse() throws IOException {
+  void runsHybridSearchWithFacetsAndCollapse() throws IOException {
     client
         .indices()
         .create(
@@ -189,34 +189,34 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientOfferCases, JavaC
       client.index(r -> r.index("embedded").id(id).document(document));
     }
 
+    client
+        .searchPipeline()
+        .put(
+            p ->
+                p.id("weighted")
+                    .phaseResultsProcessors(
+                        r ->
+                            r.normalizationProcessor(
+                                n ->
+                                    n.combination(c -> c.parameters(w -> w.weights(0.3f, 0.7f))))));
+    Query words = Query.of(q -> q.match(m -> m.field("title").query(v -> v.stringValue("table"))));
+    Query vector = Query.of(q -> q.knn(k -> k.field("embedding").vector(List.of(1f, 0f)).k(1)));
+
     var response =
         client.search(
             s ->
                 s.index("embedded")
+                    .searchPipeline("weighted")
                     .source(c -> c.filter(f -> f.excludes("embedding")))
-                    .query(
-                        q ->
-                            q.bool(
-                                b ->
-                                    b.should(
-                                            c ->
-                                                c.match(
-                                                    m ->
-                                                        m.field("title")
-                                                            .query(v -> v.stringValue("table"))))
-                                        .should(
-                                            c ->
-                                                c.knn(
-                                                    k ->
-                                                        k.field("embedding")
-                                                            .vector(List.of(1f, 0f))
-                                                            .k(1)
-                                                            .boost(10f)))))
+                    .query(q -> q.hybrid(h -> h.queries(words, vector).paginationDepth(50)))
                     .collapse(c -> c.field("brand"))
                     .aggregations("brands", a -> a.terms(t -> t.field("brand"))),
             Listing.class);
 
     assertThat(response.hits().hits()).extracting(hit -> hit.id()).containsExactly("0", "2");
+    assertThat(response.hits().maxScore()).isEqualTo(0.7f);
+    assertThat(client.searchPipeline().get(g -> g.id("weighted")).result())
+        .containsOnlyKeys("weighted");
     assertThat(response.aggregations().get("brands").sterms().buckets().array()).hasSize(2);
     assertThat(
             client

@@ -127,6 +127,10 @@ final class EndpointRequests {
     addChange(
         "PUT /_template/a1 {'index_patterns': [%s], %s}"
             .formatted(joinCopies(100, ",", "'*legacy#*'"), definition));
+    for (int number = 0; number < indexCount; number++) {
+      addChange(
+          "PUT /_search/pipeline/a%d {'description': '%s'}".formatted(number, "d".repeat(8000)));
+    }
     addChange("PUT /wide-*/_alias/filtered " + ALIAS);
     addChange(
         "POST /_aliases {'actions': [%s]}"
@@ -252,6 +256,7 @@ final class EndpointRequests {
             "PUT /" + PATTERNS + "/_block/write",
             "DELETE /" + PATTERNS + "/_alias/" + PATTERNS,
             "DELETE /" + joinCopies(indexCount, ",", "wide-#-0"),
+            "DELETE /_search/pipeline/*",
             "DELETE /_index_template/*",
             "DELETE /_component_template/*",
             "DELETE /_template/*")

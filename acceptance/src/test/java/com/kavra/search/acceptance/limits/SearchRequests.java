@@ -12,6 +12,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +78,7 @@ final class SearchRequests {
     List<LimitRequest> requests = new ArrayList<>();
     listQueries().forEach((name, query) -> addQuery(requests, name, query, isLongRun));
     addVectorQueries(requests);
+    addHybridQueries(requests);
     listCompoundQueries()
         .forEach((name, template) -> addCompoundQuery(requests, name, template, isLongRun));
     listAggregations().forEach((name, json) -> addAggregation(requests, name, json, isLongRun));
@@ -208,6 +210,27 @@ final class SearchRequests {
                     "'size': 10000, 'query': {'bool': {'should': ["
                         + joinCopies(16, ",", query)
                         + "]}}")));
+  }
+
+  private static void addHybridQueries(List<LimitRequest> requests) {
+    String knn = "{'knn': {'vector': {'vector': [1, #], 'k': 10000}}}";
+    String deepest =
+        "'size': 10000, 'query': {'hybrid': {'pagination_depth': 10000, 'queries': [%s, {'match_all': {}}, {'match': {'text': '%s the'}}], 'filter': {'bool': {'must_not': {'terms': {'tag': [%s]}}}}}}"
+            .formatted(
+                joinCopies(3, ",", knn),
+                joinCopies(900, " ", "w#"),
+                joinCopies(10_000, ",", "'x#'"));
+    new TreeMap<>(
+            Map.of(
+                LimitRequest.PLAIN_CONTEXT,
+                "'query': {'hybrid': {'queries': [" + MATCH + ", {'match_all': {}}]}}",
+                "deepest rankings",
+                deepest,
+                "collapsed",
+                deepest + ", 'collapse': {'field': 'tag'}",
+                "explained and highlighted",
+                deepest + ", 'explain': true, " + HIGHLIGHT))
+        .forEach((context, body) -> requests.add(createSearch("query hybrid", context, body)));
   }
 
   /** Each template has {@code %s} for a query. */

@@ -299,6 +299,14 @@ final class VectorSearchIT {
                 .valueStream()
                 .map(hit -> hit.get("_source").toString()))
         .containsExactly("{\"vector\":[0,1]}");
+    assertThat(
+            client
+                .post(
+                    "/photos/_search",
+                    quote(
+                        "{'query':{'nested':{'path':'views','query':{'knn':{'views.vector':{'vector':[0,0],'k':2,'filter':{'bool':{'should':[{'term':{'sold':true}},{'exists':{'field':'views.vector'}}]}}}}}}}}"))
+                .getErrorReason())
+        .contains("either only the fields of [views] or only the document");
   }
 
   private static void createIndex(String name, int shardCount, int trainingThreshold) {

@@ -264,6 +264,11 @@ final class Controller {
           commitAndReply(
               received,
               map -> TemplatePlanner.planDeletion(map, delete.kind(), delete.namePattern()));
+      case ControllerRequest.PutSearchPipeline put ->
+          commitAndReply(received, map -> SearchPipelinePlanner.planPut(map, put.pipeline()));
+      case ControllerRequest.DeleteSearchPipelines delete ->
+          commitAndReply(
+              received, map -> SearchPipelinePlanner.planDeletion(map, delete.namePattern()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(received, map -> SnapshotPlanner.planStart(map, start.job()));
       case ControllerRequest.ChangeJob(JobChange change) -> changeJob(received, change);

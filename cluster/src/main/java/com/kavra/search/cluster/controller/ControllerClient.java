@@ -34,6 +34,7 @@ import com.kavra.search.model.cluster.IndexNames;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.cluster.StoredPipeline;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -167,6 +168,16 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> deleteTemplates(IndexTemplate.Kind kind, String namePattern) {
     return sendChange(() -> new ControllerRequest.DeleteTemplates(kind, namePattern));
+  }
+
+  @Override
+  public CompletableFuture<Void> putSearchPipeline(StoredPipeline pipeline) {
+    return sendChange(() -> new ControllerRequest.PutSearchPipeline(pipeline));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteSearchPipelines(String namePattern) {
+    return sendChange(() -> new ControllerRequest.DeleteSearchPipelines(namePattern));
   }
 
   @Override

@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
+import com.kavra.search.model.cluster.StoredPipeline;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -38,6 +39,8 @@ sealed interface ControllerRequest {
       case ChangeJob _ -> version.checkSupports(FeatureVersion.V4, "a task");
 
       case SetCodebooks _ -> version.checkSupports(FeatureVersion.V6, "a codebook");
+      case PutSearchPipeline _, DeleteSearchPipelines _ ->
+          version.checkSupports(FeatureVersion.V6, "a search pipeline");
       case PutTemplate put -> put.template().settings().checkSupportedBy(version);
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
@@ -133,6 +136,10 @@ sealed interface ControllerRequest {
 
   record DeleteTemplates(IndexTemplate.Kind kind, String namePattern)
       implements ControllerRequest {}
+
+  record PutSearchPipeline(StoredPipeline pipeline) implements ControllerRequest {}
+
+  record DeleteSearchPipelines(String namePattern) implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
 

@@ -140,6 +140,7 @@ final class MembershipStore {
   /** The stored map may be all that a recovery has, so it must not trail the shards by much. */
   private Duration computeMaxStoredAge(ClusterMap map) {
     if (!Iterables.elementsEqual(map.getRepositories(), storedMap.getRepositories())
+        || !map.getSearchPipelines().equals(storedMap.getSearchPipelines())
         || !Iterables.elementsEqual(
             map.getTemplates().listAll(), storedMap.getTemplates().listAll())) {
       return Duration.ZERO;

@@ -93,7 +93,8 @@ public final class CompactSearch {
         /* innerHits= */ List.of(),
         HitFields.DEFAULT,
         /* namedQueries= */ List.of(),
-        /* isDerived= */ false);
+        /* isDerived= */ false,
+        /* hybrid= */ null);
   }
 
   private static void writeSortKey(BinaryWriter writer, SortKey key) {

@@ -43,6 +43,7 @@ public final class CompiledSearch {
   private final List<InnerHitsPlan> innerHits;
   private final @Nullable FieldMapping collapseField;
   private final List<QueryPlan> rescoreQueries;
+  private final List<CompiledSearch> rankings;
   private final NamedPlans namedQueries;
   private final @Nullable FlatQuery flatQuery;
 
@@ -55,7 +56,7 @@ public final class CompiledSearch {
       long nowMillis,
       WeightTable weights,
       @Nullable QueryPlan compiledQuery) {
-    request.checkWindow(schema.maxResultWindow());
+
     this.request = request;
     this.indexId = indexId;
     this.fallbackFields = fallbackFields;
@@ -98,7 +99,20 @@ public final class CompiledSearch {
       // Adds the statistics keys of the inner hits, which are found on the same snapshots.
       compiler.createRepeatCompiler().compileScoring(request.query());
     }
-    clauseCount = compiler.getClauseCount();
+    rankings =
+        request.hybrid() == null
+            ? List.of()
+            : request.hybrid().listRankings(request).stream()
+                .map(
+                    ranking ->
+                        new CompiledSearch(
+                            ranking, indexId, schema, fallbackFields, nowMillis, weights, null))
+                .toList();
+    int rankingClauseCount = 0;
+    for (CompiledSearch ranking : rankings) {
+      rankingClauseCount += ranking.clauseCount;
+    }
+    clauseCount = compiler.getClauseCount() + rankingClauseCount;
     flatQuery =
         aggregations.isEmpty() && collapseField == null
             ? FlatQuery.compile(query, postFilter, sort, sortedRange, schema.mapping())
@@ -116,6 +130,7 @@ public final class CompiledSearch {
       IndexSchema schema,
       FallbackFields fallbackFields,
       long nowMillis) {
+    request.checkWindow(schema.maxResultWindow());
     return new CompiledSearch(
         request, indexId, schema, fallbackFields, nowMillis, new WeightTable(schema), null);
   }
@@ -164,6 +179,9 @@ public final class CompiledSearch {
         visitsAllMatches
             ? matchCount * (1 + countAggregations(request.aggregations()))
             : matchCount / 16;
+    for (CompiledSearch ranking : rankings) {
+      cost += (double) ranking.estimateCost(statistics, documentCount);
+    }
     return (long) cost + 64L * (request.from() + request.size());
   }
 
@@ -230,6 +248,11 @@ public final class CompiledSearch {
 
   @Nullable FieldMapping getCollapseField() {
     return collapseField;
+  }
+
+  /** Returns the searches of {@link Hybrid#listRankings}, which share the weights of this one. */
+  List<CompiledSearch> getRankings() {
+    return rankings;
   }
 
   List<QueryPlan> getRescoreQueries() {

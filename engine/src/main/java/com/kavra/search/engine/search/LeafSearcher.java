@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.CacheSession;
@@ -14,6 +16,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.score.TermWeight;
+import com.kavra.search.engine.search.sort.GroupReader;
 import com.kavra.search.engine.search.statistics.CountTable;
 import com.kavra.search.engine.search.statistics.KeyCounts;
 import com.kavra.search.model.PartitionId;
@@ -138,6 +141,35 @@ public final class LeafSearcher implements SnapshotSearcher {
       NeighborResolver.streamNeighborPlans(search.getQuery())
           .forEach(new NeighborTasks(cache, snapshot, scope.partitions())::checkNeighbors);
     }
+    ResumableTask<QueryResult> execution =
+        HybridExecution.needsRankings(search, scope)
+            ? new HybridExecution(
+                    (part, partScope) -> startLeaves(part, statistics, snapshot, partScope),
+                    hits ->
+                        GroupReader.appendGroups(
+                            hits,
+                            requireNonNull(search.getCollapseField()),
+                            new CacheSession(cache, snapshot)))
+                .startSearch(search, scope)
+            : startLeaves(search, statistics, snapshot, scope);
+    return search.getRescoreQueries().isEmpty()
+        ? execution
+        : execution.thenRun(
+            result -> {
+              int queryCount = search.getRescoreQueries().size();
+              HitScoringTask scoring =
+                  new HitScoringTask(
+                      search.getRescoreQueries(),
+                      result.hits(),
+                      search.getWeights().computeWeights(statistics),
+                      cache,
+                      snapshot);
+              return scoring.mapResult(_ -> appendScores(result, scoring, queryCount));
+            });
+  }
+
+  private SearchExecution startLeaves(
+      CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
     SearchState state = SearchState.create(search, statistics, snapshot, scope);
     FlatQuery flatQuery = search.getFlatQuery();
     // Only the general executor fails for every field that lacks values, whatever it reads.
@@ -146,18 +178,7 @@ public final class LeafSearcher implements SnapshotSearcher {
             && flatQuery != null
             && flatQuery.supportsWeights(state.weights())
             && snapshot.getIncompleteDocumentIds().isEmpty();
-    SearchExecution execution =
-        new SearchExecution(state, isFlat ? flatQuery : null, cache, snapshot, counters);
-    return search.getRescoreQueries().isEmpty()
-        ? execution
-        : execution.thenRun(
-            result -> {
-              int queryCount = search.getRescoreQueries().size();
-              HitScoringTask scoring =
-                  new HitScoringTask(
-                      search.getRescoreQueries(), result.hits(), state.weights(), cache, snapshot);
-              return scoring.mapResult(_ -> appendScores(result, scoring, queryCount));
-            });
+    return new SearchExecution(state, isFlat ? flatQuery : null, cache, snapshot, counters);
   }
 
   @Override

@@ -43,6 +43,9 @@ final class ScoreExplainer {
     this.weights = weights;
     roots.add(addPlan(search.getQuery()));
     search.getRescoreQueries().forEach(query -> roots.add(addPlan(query)));
+    search.getRankings().stream()
+        .filter(ranking -> ranking.getCollapseField() == null)
+        .forEach(ranking -> roots.add(addPlan(ranking.getQuery())));
   }
 
   /** Returns the plans whose scores are needed. */

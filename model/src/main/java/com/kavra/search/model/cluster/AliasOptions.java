@@ -80,6 +80,9 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     if (!search.knnClauses().isEmpty()) {
       throw JsonCursor.rejectField("filter", "knn");
     }
+    if (search.pipeline() != null) {
+      throw JsonCursor.rejectField("filter", "hybrid");
+    }
     if (!search.request().namedQueries().isEmpty()) {
       throw JsonCursor.rejectField("filter", "_name");
     }

@@ -11,6 +11,7 @@ import com.kavra.search.model.cluster.MapChange.PutReleasedNames;
 import com.kavra.search.model.job.Job;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +54,7 @@ public final class ClusterMap {
   final Map<Long, SchemaChange> schemaChanges;
   final Map<String, RepositoryInfo> repositories;
   final Map<IndexTemplate.Key, IndexTemplate> templates;
+  final Map<String, StoredPipeline> searchPipelines;
   final Map<String, SnapshotJob> snapshotJobs;
   final Map<Long, Job> jobs;
   final Map<Long, AppliedRequest> appliedRequests;
@@ -82,6 +84,7 @@ public final class ClusterMap {
     schemaChanges = builder.schemaChanges.freeze();
     repositories = builder.repositories.freeze();
     templates = builder.templates.freeze();
+    searchPipelines = builder.searchPipelines.freeze();
     snapshotJobs = builder.snapshotJobs.freeze();
     jobs = builder.jobs.freeze();
     fencedIndices = jobs.values().stream().flatMap(job -> job.findFencedIndex().stream()).toList();
@@ -403,6 +406,11 @@ public final class ClusterMap {
     return new IndexTemplates(templates, getFeatureVersion());
   }
 
+  /** Returns the search pipelines by name. */
+  public Map<String, StoredPipeline> getSearchPipelines() {
+    return Collections.unmodifiableMap(searchPipelines);
+  }
+
   public Collection<RepositoryInfo> getRepositories() {
     return repositories.values();
   }
@@ -575,6 +583,7 @@ public final class ClusterMap {
     getSchemaChanges().forEach(change -> changes.add(new MapChange.PutSchemaChange(change)));
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
     templates.values().forEach(template -> changes.add(new MapChange.PutTemplate(template)));
+    searchPipelines.values().forEach(each -> changes.add(new MapChange.PutSearchPipeline(each)));
     getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
     getJobs().forEach(job -> changes.add(new MapChange.PutJob(job)));
     getAppliedRequests().forEach(request -> changes.add(new MapChange.PutAppliedRequest(request)));

@@ -41,6 +41,7 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<Long, SchemaChange> schemaChanges = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexTemplate.Key, IndexTemplate> templates = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<String, StoredPipeline> searchPipelines = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, Job> jobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, AppliedRequest> appliedRequests = new CopyOnWriteTable<>(Map.of());
@@ -69,6 +70,7 @@ final class ClusterMapBuilder {
     schemaChanges = new CopyOnWriteTable<>(base.schemaChanges);
     repositories = new CopyOnWriteTable<>(base.repositories);
     templates = new CopyOnWriteTable<>(base.templates);
+    searchPipelines = new CopyOnWriteTable<>(base.searchPipelines);
     snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
     jobs = new CopyOnWriteTable<>(base.jobs);
     appliedRequests = new CopyOnWriteTable<>(base.appliedRequests);
@@ -140,6 +142,9 @@ final class ClusterMapBuilder {
       case MapChange.PutTemplate(IndexTemplate template) ->
           templates.edit().put(template.key(), template);
       case MapChange.RemoveTemplate(IndexTemplate.Key key) -> templates.edit().remove(key);
+      case MapChange.PutSearchPipeline(StoredPipeline pipeline) ->
+          searchPipelines.edit().put(pipeline.name(), pipeline);
+      case MapChange.RemoveSearchPipeline(String name) -> searchPipelines.edit().remove(name);
       case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
       case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
       case MapChange.PutJob(Job job) -> jobs.edit().put(job.id(), job);

@@ -110,6 +110,11 @@ public sealed interface MapChange {
 
   record RemoveTemplate(IndexTemplate.Key key) implements MapChange {}
 
+  /** Needs feature version 6. */
+  record PutSearchPipeline(StoredPipeline pipeline) implements MapChange {}
+
+  record RemoveSearchPipeline(String name) implements MapChange {}
+
   record PutJob(Job job) implements MapChange {}
 
   record PutJobState(long jobId, JobState state) implements MapChange {}

@@ -63,6 +63,7 @@ public record IndexSettings(
 
   public static final String DEFAULT_DELETE_RETENTION = "7d";
 
+  private static final String DEFAULT_PIPELINE_KEY = "index.search.default_pipeline";
   private static final String ESCAPE_HTML_KEY = "index.highlight.escape_html";
   private static final Set<String> BOOLEAN_KEYS = Set.of(WRITE_BLOCK_KEY, ESCAPE_HTML_KEY);
   private static final String SLOW_LOG_KEY = "index.search.slowlog.threshold.query.warn";
@@ -197,10 +198,15 @@ public record IndexSettings(
     return !FALSE.equals(values.get(ESCAPE_HTML_KEY));
   }
 
+  /** Returns the name of the search pipeline for a search that names none. */
+  public Optional<String> findDefaultSearchPipeline() {
+    return values.getOrDefault(DEFAULT_PIPELINE_KEY, List.of()).stream().findFirst();
+  }
+
   /** Throws a 400 for a setting that {@code version} lacks. */
   public void checkSupportedBy(FeatureVersion version) {
     for (String key : Iterables.concat(values.keySet(), resetKeys)) {
-      if (key.startsWith("index.knn")) {
+      if (key.startsWith("index.knn") || key.equals(DEFAULT_PIPELINE_KEY)) {
         version.checkSupports(FeatureVersion.V6, "setting [" + key + "]");
       }
     }
@@ -276,6 +282,7 @@ public record IndexSettings(
   private static boolean isNumeric(String key) {
     return !AnalysisSettings.hasKey(key)
         && !key.equals(DELETE_RETENTION_KEY)
+        && !key.equals(DEFAULT_PIPELINE_KEY)
         && !BOOLEAN_KEYS.contains(key)
         && !INEFFECTIVE_KEY.matcher(key).matches();
   }
@@ -286,6 +293,9 @@ public record IndexSettings(
         throw ErrorType.ILLEGAL_ARGUMENT.createException(
             "setting [%s] must be true or false, got %s", key, value);
       }
+    } else if (key.equals(DEFAULT_PIPELINE_KEY) && value.size() > 1) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "setting [%s] must be one name, got %d", key, value.size());
     } else if (key.equals(SLOW_LOG_KEY)) {
       parseSlowLogThreshold(value);
     } else if (key.equals(DELETE_RETENTION_KEY)) {

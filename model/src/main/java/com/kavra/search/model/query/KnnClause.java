@@ -67,6 +67,27 @@ public record KnnClause(
         newEndOffset);
   }
 
+  /** Returns this query for the documents that also match the query {@code json}. */
+  KnnClause withAddedFilter(byte[] json) {
+    return new KnnClause(
+        field,
+        vector,
+        k,
+        minScore,
+        maxDistance,
+        filterJson == null
+            ? json
+            : "{\"bool\":{\"filter\":[%s,%s]}}"
+                .formatted(new String(filterJson, UTF_8), new String(json, UTF_8))
+                .getBytes(UTF_8),
+        ignoresUnmapped,
+        expandsElements,
+        boost,
+        name,
+        startOffset,
+        endOffset);
+  }
+
   /** Returns the lowest similarity that a neighbor may have, or throws a 400. */
   public float findMinSimilarity(SpaceType space) {
     if (space != SpaceType.INNERPRODUCT

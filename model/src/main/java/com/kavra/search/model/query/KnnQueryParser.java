@@ -108,13 +108,9 @@ final class KnnQueryParser {
   }
 
   private void readFilter() {
-    int clauseCount = queries.listKnnClauses().size();
+
     int startOffset = cursor.getTokenOffset();
-    filter = queries.readQuery();
+    filter = queries.readFilterOfNeighbors(TYPE);
     filterJson = cursor.copyBytesFrom(startOffset);
-    if (queries.listKnnClauses().size() > clauseCount) {
-      throw JsonCursor.createError(
-          "the [filter] of a [knn] query must not contain another [knn] query");
-    }
   }
 }

@@ -38,6 +38,10 @@ public final class QueryParser {
   private int depth;
   private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
   private List<KnnClause> knnClauses = List.of();
+  private @Nullable HybridClause hybridClause;
+
+  /** The depth of a search's {@code query} while that is being read. */
+  private @Nullable Integer rootDepth;
 
   private final List<NamedQuery> namedQueries = new ArrayList<>();
 
@@ -59,6 +63,14 @@ public final class QueryParser {
   public QueryParser(JsonCursor cursor, Consumer<WrappedQuery> wrapperHandler) {
     this.wrapperHandler = wrapperHandler;
     this.cursor = cursor;
+  }
+
+  /** Reads the {@code query} of a search, the only position of a {@code hybrid} query. */
+  public SearchQuery readRootQuery() {
+    rootDepth = depth + 1;
+    SearchQuery query = readQuery();
+    rootDepth = null;
+    return query;
   }
 
   /** Reads the query object on which the cursor stands. */
@@ -150,6 +162,41 @@ public final class QueryParser {
     return knnClauses;
   }
 
+  /** Returns the {@code hybrid} query that {@link #readRootQuery} has returned as a union. */
+  public @Nullable HybridClause findHybridClause() {
+    return hybridClause;
+  }
+
+  /**
+   * Reads the {@code filter} of a {@code type} query, among whose matches neighbors are selected.
+   */
+  SearchQuery readFilterOfNeighbors(String type) {
+    int knnCount = knnClauses.size();
+    SearchQuery filter = readQuery();
+    if (knnClauses.size() > knnCount) {
+      throw createError("the [filter] of a [%s] query must not contain another [knn] query", type);
+    }
+    return filter;
+  }
+
+  /** Restricts the neighbors of {@code clause}, which was read, to the query {@code json}. */
+  void addKnnFilter(KnnClause clause, byte[] json) {
+    // The listed copy has a position, and shares the vector.
+    knnClauses =
+        knnClauses.stream()
+            .map(each -> each.vector() == clause.vector() ? each.withAddedFilter(json) : each)
+            .toList();
+  }
+
+  private SearchQuery readHybrid() {
+    if (rootDepth == null || rootDepth != depth) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "[hybrid] must be the top-level [query] of a search, and cannot be wrapped into other queries");
+    }
+    hybridClause = HybridClause.read(cursor, this);
+    return hybridClause.toUnion();
+  }
+
   private void addKnnClause(KnnClause clause) {
     if (knnClauses.size() == MAX_KNN_COUNT) {
       throw createError("a request may have at most %d [knn] queries", MAX_KNN_COUNT);
@@ -202,6 +249,7 @@ public final class QueryParser {
       case "more_like_this" ->
           new SearchQuery.Similar(new MoreLikeThisParser(cursor, this).readQuery());
       case "knn" -> new KnnQueryParser(cursor, this).readQuery();
+      case "hybrid" -> readHybrid();
       case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);

@@ -17,6 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param aggregationMetadata the {@code meta} objects that the response echoes, by identity
  * @param isProfiled whether the response says where the time was spent
  * @param suggestions computed by the coordinator, after the search
+ * @param pipeline null if the search has neither a {@code search_pipeline} nor a {@code hybrid}
+ *     query
  * @param nowMillis the value of {@code now} and the default seed of {@code random_score}; null for
  *     the time of execution
  * @param sumsStatistics whether several indices are scored with the sums of their term statistics,
@@ -32,6 +34,7 @@ public record ParsedSearch(
     @Nullable PointInTimeReference pointInTime,
     List<MoreLikeThis.Clause> moreLikeThisClauses,
     List<KnnClause> knnClauses,
+    @Nullable PipelineSelection pipeline,
     @Nullable Long nowMillis,
     boolean sumsStatistics) {
   /** A member of a body for {@link #parseDerived} that sets {@link #sumsStatistics}. */
@@ -87,6 +90,7 @@ public record ParsedSearch(
         pointInTime,
         moreLikeThisClauses,
         knnClauses,
+        pipeline,
         epochMillis,
         sumsStatistics);
   }
@@ -101,6 +105,7 @@ public record ParsedSearch(
         pointInTime,
         moreLikeThisClauses,
         knnClauses,
+        pipeline,
         nowMillis,
         /* sumsStatistics= */ true);
   }

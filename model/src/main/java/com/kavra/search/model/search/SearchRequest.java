@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param innerHits those of the nested queries in {@code query} and {@code postFilter}
  * @param namedQueries in the order of the request; one in an aggregation or a sort matches nothing
  * @param isDerived whether a node built it from a client's search, so that it may have more clauses
+ * @param hybrid null unless the hits are fused from several rankings
  */
 public record SearchRequest(
     SearchQuery query,
@@ -50,7 +51,8 @@ public record SearchRequest(
     List<InnerHitsRequest> innerHits,
     HitFields fields,
     List<NamedQuery> namedQueries,
-    boolean isDerived) {
+    boolean isDerived,
+    @Nullable Hybrid hybrid) {
   /** The largest {@code from + size}, whatever {@code index.max_result_window} is. */
   public static final int MAX_RESULT_WINDOW = 250_000;
 
@@ -78,8 +80,16 @@ public record SearchRequest(
             .anyMatch(key -> key instanceof SortKey.Score || key instanceof SortKey.Script);
   }
 
+  /** Returns the number of hits in the longest ranking that the search needs. */
+  public int getRankingDepth() {
+    return hybrid == null ? from + size : hybrid.depth();
+  }
+
   /** Throws a 400 if {@code from + size} exceeds {@code maxWindow}. */
   public void checkWindow(int maxWindow) {
+    if (hybrid != null) {
+      hybrid.checkDepth(maxWindow);
+    }
     long window = (long) from + size;
     if (window > maxWindow) {
       throw ErrorType.ILLEGAL_ARGUMENT.createException(
@@ -112,6 +122,7 @@ public record SearchRequest(
         List.of(),
         HitFields.DEFAULT,
         List.of(),
-        false);
+        false,
+        null);
   }
 }

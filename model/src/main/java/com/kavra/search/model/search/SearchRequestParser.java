@@ -12,6 +12,7 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.mapping.SourceFilter;
 import com.kavra.search.model.mapping.TimeValues;
+import com.kavra.search.model.query.HybridClause;
 import com.kavra.search.model.query.InnerHitsClause;
 import com.kavra.search.model.query.NamedQuery;
 import com.kavra.search.model.query.QueryParser;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a search. A field outside the supported subset is an error that names it. */
@@ -80,6 +82,7 @@ public final class SearchRequestParser {
   private List<Rescore.Stage> rescoreStages = List.of();
   private boolean explain;
   private @Nullable PointInTimeReference pointInTime;
+  private @Nullable PipelineSelection pipeline;
   private boolean isDerived;
   private final List<NamedQuery> namedQueries = new ArrayList<>();
   private final List<InnerHitsClause> innerHits = new ArrayList<>();
@@ -135,6 +138,7 @@ public final class SearchRequestParser {
               parser.pointInTime,
               parser.queryParser.listMoreLikeThisClauses(),
               parser.queryParser.listKnnClauses(),
+              parser.findPipeline(),
               /* nowMillis= */ null,
               /* sumsStatistics= */ false);
         };
@@ -166,7 +170,7 @@ public final class SearchRequestParser {
           "from + size of [%s] must be at most %d, got %d",
           context, MAX_INNER_WINDOW, (long) parser.from + parser.size);
     }
-    return parser.buildRequest();
+    return parser.buildRequest(/* hybridClause= */ null);
   }
 
   /** Fails if {@code byteCount} is past {@link #MAX_BODY_BYTES}. */
@@ -192,10 +196,25 @@ public final class SearchRequestParser {
     if (!hasQuery && aggregations.isEmpty() && !suggestions.isEmpty()) {
       query = new SearchQuery.MatchNone(1);
     }
-    return buildRequest();
+    return buildRequest(queryParser.findHybridClause());
   }
 
-  private SearchRequest buildRequest() {
+  private @Nullable PipelineSelection findPipeline() {
+    return pipeline == null && queryParser.findHybridClause() != null
+        ? new PipelineSelection.IndexDefault()
+        : pipeline;
+  }
+
+  /** Returns null where the union of the queries has the same response: without fused scores. */
+  private @Nullable Hybrid findHybrid(HybridClause clause, boolean isByRelevance) {
+    if (!isByRelevance) {
+      Hybrid.checkSort(sort, trackScores, minScore);
+      return null;
+    }
+    return size == 0 && minScore == null ? null : Hybrid.create(clause, from, size, minScore);
+  }
+
+  private SearchRequest buildRequest(@Nullable HybridClause hybridClause) {
     checkPaging();
     boolean isDefaultSort = sort.equals(DEFAULT_SORT) && searchAfter.isEmpty();
     Rescore rescore = rescoreStages.isEmpty() ? null : new Rescore(rescoreStages, from, size);
@@ -206,8 +225,12 @@ public final class SearchRequestParser {
     checkCollapse();
     List<InnerHitsRequest> innerRequests = InnerHitsRequest.parseAll(innerHits);
 
+    Hybrid hybrid =
+        hybridClause == null ? null : findHybrid(hybridClause, sort.isEmpty() || isDefaultSort);
     return new SearchRequest(
-        minScore == null ? query : SearchQuery.FunctionScore.requireScore(query, minScore),
+        minScore == null || hybrid != null
+            ? query
+            : SearchQuery.FunctionScore.requireScore(query, minScore),
         postFilter,
         rescore == null ? from : 0,
         rescore == null ? size : rescore.getHitCount(),
@@ -227,7 +250,8 @@ public final class SearchRequestParser {
         innerRequests,
         fields,
         List.copyOf(namedQueries),
-        isDerived);
+        isDerived,
+        hybrid);
   }
 
   private void readField(String key) {
@@ -243,8 +267,8 @@ public final class SearchRequestParser {
 
   private void readValue(String key) {
     switch (key) {
-      case "query" -> query = readQueryOfHits();
-      case "post_filter" -> postFilter = readQueryOfHits();
+      case "query" -> query = readQueryOfHits(queryParser::readRootQuery);
+      case "post_filter" -> postFilter = readQueryOfHits(queryParser::readQuery);
       case "from" -> from = readNonNegativeInt(key);
       case "size" -> size = readNonNegativeInt(key);
       case "sort" -> sort = new SortParser(cursor, queryParser).readSort();
@@ -277,6 +301,7 @@ public final class SearchRequestParser {
       case "rescore" -> rescoreStages = Rescore.readStages(cursor, queryParser);
       case "explain" -> explain = cursor.readBoolean();
       case "pit" -> pointInTime = PointInTimeReference.read(cursor);
+      case "search_pipeline" -> pipeline = PipelineSelection.read(cursor);
       case "profile" -> isProfiled = cursor.readBoolean();
       case HitFields.HIDDEN_SOURCE_KEY -> {
         if (!isDerived) {
@@ -288,10 +313,10 @@ public final class SearchRequestParser {
     }
   }
 
-  private SearchQuery readQueryOfHits() {
+  private SearchQuery readQueryOfHits(Supplier<SearchQuery> reader) {
     // Those in an aggregation or a sort select nothing.
     var _ = queryParser.takeInnerHits();
-    SearchQuery result = queryParser.readQuery();
+    SearchQuery result = reader.get();
     innerHits.addAll(queryParser.takeInnerHits());
     return result;
   }

@@ -20,6 +20,7 @@ import com.kavra.search.server.rest.index.TemplateEndpoints;
 import com.kavra.search.server.rest.job.JobEndpoints;
 import com.kavra.search.server.rest.job.TaskEndpoints;
 import com.kavra.search.server.rest.search.SearchEndpoints;
+import com.kavra.search.server.rest.search.SearchPipelineEndpoints;
 
 /** The supported subset of the OpenSearch API, which docs/reference/api.md describes. */
 public final class RestApi {
@@ -44,6 +45,7 @@ public final class RestApi {
     new IndexEndpoints(mapSource, admin).register(router);
     new AliasEndpoints(mapSource, admin).register(router);
     new TemplateEndpoints(mapSource, admin).register(router);
+    new SearchPipelineEndpoints(mapSource, admin).register(router);
     new AnalyzeEndpoint(mapSource).register(router);
     writeEndpoints.register(router);
     new GetEndpoints(searchCoordinator).register(router);

@@ -3,6 +3,7 @@ package com.kavra.search.simulation.engine;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.CompiledSearch;
+import com.kavra.search.engine.search.HybridExecution;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.SearchScope;
 import com.kavra.search.engine.search.SnapshotSearcher;
@@ -58,6 +59,11 @@ public final class MemorySearcher implements SnapshotSearcher {
   @Override
   public ResumableTask<QueryResult> startSearch(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
+    if (HybridExecution.needsRankings(search, scope)) {
+      return new HybridExecution(
+              (part, partScope) -> startSearch(part, statistics, snapshot, partScope), hits -> hits)
+          .startSearch(search, scope);
+    }
     return createTask(
         () -> {
           SearchRequest request = search.getRequest();

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchResponse;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.cluster.StoredPipeline;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
 import com.kavra.search.model.mapping.IndexSchema;
@@ -13,23 +16,28 @@ import com.kavra.search.model.vector.CodebookVersions;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
+import com.kavra.search.simulation.cluster.SimulationSettings;
 import com.kavra.search.simulation.engine.MemoryVectors;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A vector field gets and replaces its codebook without an operator, whatever crashes meanwhile.
  */
 final class CodebookScenarioTest {
   private static final int K = 5;
+  private static final Duration QUERY_LEASE = Duration.ofSeconds(2);
 
   private Scenario scenario;
   private int documentCount;
@@ -71,6 +79,79 @@ final class CodebookScenarioTest {
     assertThat(assertEveryNodeFindsTheSameNeighbors()).isEqualTo(expected);
     assertThat(getVersions()).isEqualTo(versions);
     scenario.assertInvariantsAndNoClientError();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void hybridSearchKeepsItsAnswerWhenItsSnapshotsAreLost(long seed) {
+    startScenario(seed);
+    addDocuments(40);
+    scenario.movePartition(scenario.target);
+    scenario.cluster.waitUntilSettled();
+    ParsedSearch search =
+        ParsedSearch.parse(
+            "{\"query\":{\"hybrid\":{\"pagination_depth\":20,\"queries\":[{\"match\":{\"title\":\"red\"}},{\"knn\":{\"vector\":{\"k\":5,\"vector\":%s}}}]}}}"
+                .formatted(Arrays.toString(MemoryVectors.createVector(-1)))
+                .getBytes(UTF_8));
+    SimulatedNode coordinator =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(scenario.target) == null)
+            .findFirst()
+            .orElseThrow();
+    Supplier<CompletableFuture<List<String>>> startSearch =
+        () ->
+            coordinator
+                .getClusterNode()
+                .getSearchService()
+                .search(SimulatedCluster.INDEX_NAME, search)
+                .thenApply(
+                    response ->
+                        Lists.transform(
+                            response.hits(),
+                            hit -> hit.document().id() + " " + hit.rank().score()));
+    List<String> expected = scenario.simulator.waitFor(startSearch.get());
+
+    SimulatedNetwork.Hold hold = scenario.holdMessages("search.fetch");
+    CompletableFuture<List<String>> delayed = startSearch.get();
+    scenario.waitUntilHeld(hold);
+    scenario.simulator.runFor(QUERY_LEASE.plusMillis(500));
+    hold.release();
+
+    assertThat(scenario.simulator.waitFor(delayed)).hasSize(10).isEqualTo(expected);
+    scenario.assertInvariantsAndNoClientError();
+  }
+
+  @Test
+  void unfinalizedClusterRefusesHybridQueriesAndPipelines() {
+    scenario = new Scenario(1, SimulationSettings.DEFAULT.withFeatureVersion(FeatureVersion.V5));
+    List<CompletableFuture<?>> requests = new ArrayList<>();
+    for (String json :
+        List.of(
+            "{'size':0,'query':{'hybrid':{'queries':[{'match_all':{}}]}}}",
+            "{'search_pipeline':{}}")) {
+      requests.add(
+          scenario
+              .cluster
+              .getNodes()
+              .getFirst()
+              .getClusterNode()
+              .getSearchService()
+              .search(
+                  SimulatedCluster.INDEX_NAME,
+                  ParsedSearch.parse(json.replace('\'', '"').getBytes(UTF_8))));
+    }
+    requests.add(scenario.getAdmin().putSearchPipeline(new StoredPipeline("default", "{}")));
+    requests.add(
+        scenario
+            .getAdmin()
+            .updateSettings(
+                SimulatedCluster.INDEX_NAME,
+                Json.MAPPER.readTree("{\"search.default_pipeline\":\"default\"}")));
+    scenario.simulator.waitUntil(() -> requests.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(requests)
+        .allSatisfy(
+            request -> assertThat(request.exceptionNow()).hasMessageContaining("feature version"));
   }
 
   private void startScenario(long seed) {

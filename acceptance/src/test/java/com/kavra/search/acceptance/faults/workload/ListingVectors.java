@@ -46,6 +46,12 @@ public final class ListingVectors {
         .formatted(Arrays.toString(generateVector(queryId)), k, filter);
   }
 
+  /** Returns the members of a search whose two rankings both have the matches of {@code filter}. */
+  static String formatHybridSearch(long queryId, int k, String filter) {
+    return "\"_source\":{\"excludes\":\"vector\"},\"query\":{\"hybrid\":{\"queries\":[%s,%s]}}"
+        .formatted(formatQuery(queryId, k, filter), filter);
+  }
+
   /** Throws if the score of {@code hit} is not that of the vector of {@code textId}. */
   static void checkScore(JsonNode hit, long queryId, long textId) {
     int[] query = generateVector(queryId);

@@ -79,7 +79,16 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
     return switch (kind) {
       case GET -> client.get("/%s/_doc/%d".formatted(indexName, fromKey));
       case COUNT -> client.post("/" + indexName + "/_count", "{%s}".formatted(query));
-      case SEARCH -> client.post(searchPath, "{%s,%s}".formatted(query, page));
+      case SEARCH ->
+          client.post(
+              searchPath,
+              "{%s,%s}"
+                  .formatted(
+                      isHybrid(fromKey)
+                          ? ListingVectors.formatHybridSearch(
+                              fromKey, 2 * (toKey - fromKey), matches)
+                          : query,
+                      page));
       case SORTED_SEARCH ->
           client.post(searchPath, "{%s,%s,%s,%s}".formatted(query, page, FACET, SORT));
       case TOP_SEARCH ->
@@ -97,6 +106,11 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
           client.post(
               searchPath, "{%s,%s,\"size\":0,\"track_total_hits\":true}".formatted(query, FACET));
     };
+  }
+
+  /** Half of the plain searches with vectors are hybrid. */
+  private boolean isHybrid(int fromKey) {
+    return ListingVectors.isUsedBy(indexName) && (fromKey + nodeIndex) % 2 == 0;
   }
 
   private boolean isKnn(Read.Kind kind) {
@@ -118,7 +132,7 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
     double previousScore = Double.POSITIVE_INFINITY;
     for (JsonNode hitJson : body.at("/hits/hits")) {
       Hit hit = parseHit(kind, hitJson);
-      if (kind == Read.Kind.SEARCH && isKnn(kind)) {
+      if (kind == Read.Kind.SEARCH && isKnn(kind) && !isHybrid(fromKey)) {
         ListingVectors.checkScore(hitJson, fromKey, hit.listing().textId());
       }
       long value = kind.getSortValue(hit.listing());

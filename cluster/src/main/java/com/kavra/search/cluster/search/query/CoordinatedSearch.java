@@ -32,6 +32,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeReference;
+import com.kavra.search.model.search.ScoreFusion;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
@@ -66,6 +67,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private IndexTarget target;
 
   private long nowMillis;
+
+  /** That of the search pipeline. */
+  private ScoreFusion fusion = ScoreFusion.DEFAULT;
 
   /** How often the statistics proved wrong. */
   private int repeatCount;
@@ -149,6 +153,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
       ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
     requestedTarget.indexScope().checkIndices(requestedTarget.expression(), metadata);
     resolvedIndices = metadata;
+    if (search.pipeline() != null) {
+      fusion = PipelineResolver.resolveFusion(search, map, metadata);
+    }
     if (!target.isBatchWork()) {
       for (int i = 0; i < metadata.size(); i++) {
         scope.checkAdmission(getPlan(map, metadata, i));
@@ -517,7 +524,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     }
     if (pointInTime != null || confirmStatistics(indices, results)) {
       NodeResults nodes = new NodeResults(context, query, results);
-      ResultPhases phases = new ResultPhases(context, indices, nodes);
+      ResultPhases phases = new ResultPhases(context, indices, nodes, fusion);
       return new GroupPhase(context, phases, nodes)
           .createResponse()
           .thenCompose(

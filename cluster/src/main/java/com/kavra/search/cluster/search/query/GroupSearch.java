@@ -60,6 +60,7 @@ public final class GroupSearch {
     original.optional("timeout").ifPresent(timeout -> body.set("timeout", timeout));
     original
         .optional("query")
+        .map(GroupSearch::replaceHybrid)
         .ifPresentOrElse(
             body.withArray("/query/bool/must")::add,
             () -> body.withObject("/query/bool/must/0/match_all"));
@@ -135,6 +136,20 @@ public final class GroupSearch {
 
   static List<SortValue> listKeys(SearchResponse page) {
     return page.hits().stream().map(GroupSearch::getKey).toList();
+  }
+
+  /** Inner hits have no fused scores: they are scored by the sum of the queries. */
+  private static JsonNode replaceHybrid(JsonNode query) {
+    if (!(query.get("hybrid") instanceof ObjectNode hybrid)) {
+      return query;
+    }
+    ObjectNode union = hybrid.objectNode();
+    union
+        .putObject("bool")
+        .put("minimum_should_match", 1)
+        .set("should", hybrid.get("queries"))
+        .setAll(hybrid.retain("filter", "_name"));
+    return union;
   }
 
   private static SortValue getKey(SearchResponse.Hit hit) {

@@ -66,6 +66,24 @@ final class IndexSearchRewriter {
 
   private static void addFilter(ObjectNode body, String filterJson, boolean isHighlighted) {
     ObjectNode filter = RequestTrees.parseObject(filterJson.getBytes(StandardCharsets.UTF_8));
+    ArrayNode filters =
+        body.at("/query/hybrid") instanceof ObjectNode hybrid
+            ? openHybridFilters(hybrid)
+            : openBoolFilters(body);
+    if (isHighlighted) {
+      // Negated twice, so that its terms are not highlighted.
+      filters.addObject().withObject("/bool/must_not/bool").set("must_not", filter);
+    } else {
+      filters.add(filter);
+    }
+  }
+
+  private static ArrayNode openHybridFilters(ObjectNode hybrid) {
+    List<JsonNode> ownFilters = Optional.ofNullable(hybrid.remove("filter")).stream().toList();
+    return hybrid.withArray("/filter/bool/filter").addAll(ownFilters);
+  }
+
+  private static ArrayNode openBoolFilters(ObjectNode body) {
     JsonNode ownFilters = body.at("/query/bool/filter");
     // A first filter would make the [should] clauses of a [bool] optional.
     if (ownFilters.isEmpty()) {
@@ -76,11 +94,6 @@ final class IndexSearchRewriter {
     }
     ArrayNode filters = body.withObject("/query/bool").putArray("filter");
     filters.addAll(ownFilters.isObject() ? List.of(ownFilters) : ownFilters.values());
-    if (isHighlighted) {
-      // Negated twice, so that its terms are not highlighted.
-      filters.addObject().withObject("/bool/must_not/bool").set("must_not", filter);
-    } else {
-      filters.add(filter);
-    }
+    return filters;
   }
 }

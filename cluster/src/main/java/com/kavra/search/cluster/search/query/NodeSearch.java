@@ -258,7 +258,7 @@ final class NodeSearch {
             view.getPartitionFilter(),
             ShardLimits.computeCountLimit(search.trackTotalHitsUpTo(), share),
             isOnlyShard(),
-            ShardLimits.computeHitLimit(search.from() + search.size(), share),
+            ShardLimits.computeHitLimit(search.getRankingDepth(), share),
             request.limits().threshold(),
             TermsSelection.selectAll(request.limits().bucketLimit()),
             view.snapshotOrdinal(),
@@ -388,6 +388,7 @@ final class NodeSearch {
     SearchRequest search = getCompiledSearch().getRequest();
     return isFinalResult
         && search.rescore() == null
+        && search.hybrid() == null
         && !merged.mayLackHits(search, merged.result())
         && !merged.mayLackCount(search, merged.result())
         && hasFinalAggregations(merged);

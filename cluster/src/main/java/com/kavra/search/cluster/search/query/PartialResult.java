@@ -31,7 +31,7 @@ public record PartialResult(QueryResult result, @Nullable RankedHit cutoff) {
     List<RankedHit> hits = result.hits();
     boolean hasAllMatches =
         scope.hitCountLimit() >= 0 && result.isHitCountExact() && result.hitCount() == hits.size();
-    if (hasAllMatches) {
+    if (hasAllMatches || request.hybrid() != null) {
       return new PartialResult(result, null);
     }
     boolean isTruncated =

@@ -86,7 +86,9 @@ final class QueryPhase {
     boolean areShardsLarge = documentCount >= waves.minShardDocumentCount() * shardCount;
     // Aggregations visit every match, so limits would save nothing and a repeat would cost much.
     // Collapsed groups span shards, so a shard contributes more than its share of them.
-    boolean hasLimits = request.aggregations().isEmpty() && request.collapse() == null;
+    // The rankings of a hybrid search would each need a cutoff.
+    boolean hasShares = request.collapse() == null && request.hybrid() == null;
+    boolean hasLimits = request.aggregations().isEmpty() && hasShares;
     boolean supportsVersion6 =
         context.service().getDispatcher().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V6);
     boolean usesWaves = areShardsLarge && !supportsVersion6;
@@ -100,7 +102,7 @@ final class QueryPhase {
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
             : supportsVersion6
-                    && request.collapse() == null
+                    && hasShares
                     && fetchMode == FetchMode.CANDIDATES
                     && documentCount > 0
                 ? fullLimits.withCandidates(documentCount)

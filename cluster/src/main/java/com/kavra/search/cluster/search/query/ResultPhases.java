@@ -14,6 +14,7 @@ import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.FusedRanking;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.ResultMerger;
@@ -24,6 +25,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.ScoreFusion;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The phases that turn the nodes' results into a response. Confined to the search's scope.
@@ -48,15 +51,23 @@ final class ResultPhases {
   /** A merge of more hits than this, or of any buckets, runs on a worker. */
   private static final int MAX_INLINE_MERGE_HIT_COUNT = 8192;
 
+  private static final int MAX_INLINE_FUSION_HIT_COUNT = 1024;
+
   private final SearchContext context;
   private final SearchRequest request;
   private final ResultMerger merger;
   private final List<SearchedIndex> indices;
   private final int shardCount;
   private final NodeResults nodes;
+  private final ScoreFusion fusion;
   private volatile boolean needsSamples;
 
-  ResultPhases(SearchContext context, List<SearchedIndex> indices, NodeResults nodes) {
+  /** Of the latest merge of a hybrid search. */
+  private volatile @Nullable FusedRanking fused;
+
+  ResultPhases(
+      SearchContext context, List<SearchedIndex> indices, NodeResults nodes, ScoreFusion fusion) {
+    this.fusion = fusion;
     this.context = context;
     this.indices = indices;
     this.shardCount = SearchedIndex.countShards(indices);
@@ -112,12 +123,33 @@ final class ResultPhases {
 
   private CompletableFuture<QueryResult> mergeResults(List<NodeResult> results) {
     ReplyMerge merge = new ReplyMerge(request, results);
+    if (request.hybrid() != null) {
+      return fuseRankings(merge, results);
+    }
     boolean isLarge =
         results.size() > 1
             && (!request.aggregations().isEmpty()
                 || (long) results.size() * (request.from() + request.size())
                     > MAX_INLINE_MERGE_HIT_COUNT);
     return isLarge ? context.scope().submitTask(merge) : completedFuture(merge.runToCompletion());
+  }
+
+  /** Completes with the fused hits, which the later phases treat as those of any other search. */
+  private CompletableFuture<QueryResult> fuseRankings(ReplyMerge merge, List<NodeResult> results) {
+    ResumableTask<QueryResult> task =
+        merge.mapResult(
+            merged -> {
+              FusedRanking ranking = new FusedRanking(request, fusion, merged);
+              fused = ranking;
+              return ranking.toResult();
+            });
+    long hitCount =
+        results.stream()
+            .mapToLong(result -> result.getPartialResult().result().hits().size())
+            .sum();
+    return request.aggregations().isEmpty() && hitCount <= MAX_INLINE_FUSION_HIT_COUNT
+        ? completedFuture(task.runToCompletion())
+        : context.scope().submitTask(task);
   }
 
   private List<CompletableFuture<Boolean>> extendResults(
@@ -263,8 +295,10 @@ final class ResultPhases {
     List<SearchResponse.Hit> hits = new ArrayList<>(page.size());
     for (RankedHit hit : page) {
       NodeResult result = results.get(ReplyMerge.getResultIndex(hit));
+      FetchedDocument document = requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)));
+      FusedRanking ranking = request.explain() ? fused : null;
       hits.add(
-          createHit(result, hit, requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)))));
+          createHit(result, hit, ranking == null ? document : ranking.explainHit(hit, document)));
     }
     if (results.size() > 1 && !hits.isEmpty() && request.source().fetch()) {
       context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);

@@ -93,7 +93,7 @@ public record SearchedIndex(
     // A scan of most of the index takes the same CPU from the cluster however small its shards are.
     long limit = Math.min(documentCount / 2, EXPENSIVE_COST_PER_SHARD * getShardCount());
     SearchRequest request = compiled.getRequest();
-    return request.from() + request.size() > MAX_CHEAP_HIT_COUNT
+    return request.getRankingDepth() > MAX_CHEAP_HIT_COUNT
         || estimateCost() > Math.max(MAX_CHEAP_COST, limit);
   }
 

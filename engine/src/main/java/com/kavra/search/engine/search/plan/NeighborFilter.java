@@ -2,12 +2,14 @@ package com.kavra.search.engine.search.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.model.query.SearchQuery;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,7 @@ public record NeighborFilter(QueryPlan documents, QueryPlan elements) {
     String level = levels.getLevel(field);
     Map<Boolean, List<QueryPlan>> clauses =
         splitConjunction(plan)
-            .collect(
-                Collectors.partitioningBy(
-                    clause -> readsField(clause, name -> levels.findField(level, name) != null)));
+            .collect(Collectors.partitioningBy(clause -> testsElement(clause, levels, level)));
     return new NeighborFilter(
         intersect(requireNonNull(clauses.get(false))),
         intersect(requireNonNull(clauses.get(true))));
@@ -67,23 +67,51 @@ public record NeighborFilter(QueryPlan documents, QueryPlan elements) {
     };
   }
 
-  /** Returns whether {@code plan} reads an accepted field, other than through a nested query. */
-  private static boolean readsField(QueryPlan plan, Predicate<String> fieldFilter) {
-    return switch (plan) {
-      case QueryPlan.InPostings postings -> fieldFilter.test(postings.key().field());
-      case QueryPlan.HasTerms terms -> fieldFilter.test(terms.field());
-      case QueryPlan.InRange range -> fieldFilter.test(range.field());
-      case QueryPlan.InValues values -> fieldFilter.test(values.field());
-      case QueryPlan.InRegion region -> fieldFilter.test(region.field());
-      case QueryPlan.HasVector vector -> fieldFilter.test(vector.field().name());
-      case QueryPlan.Nested _ -> false;
-      default ->
-          Stream.concat(
-                  plan.listPositiveClauses().stream(),
-                  plan instanceof QueryPlan.Filtered filtered
-                      ? filtered.exclusions().stream()
-                      : Stream.empty())
-              .anyMatch(clause -> readsField(clause, fieldFilter));
+  /**
+   * Throws a 400 unless {@code clause} reads only the element at {@code level}, or only the
+   * document.
+   */
+  private static boolean testsElement(QueryPlan clause, NestedLevels levels, String level) {
+    List<QueryPlan> leaves = streamLeaves(clause).toList();
+    List<String> fields = leaves.stream().flatMap(NeighborFilter::streamFields).toList();
+    boolean testsElement = Iterables.any(fields, name -> levels.findField(level, name) != null);
+    String testedLevel = testsElement ? level : NestedLevels.ROOT;
+    if (Iterables.any(fields, name -> levels.findField(testedLevel, name) == null)
+        || (testsElement
+            && Iterables.any(
+                leaves,
+                leaf -> leaf instanceof QueryPlan.Nested || leaf instanceof QueryPlan.InIds))) {
+      throw ErrorType.INVALID_QUERY.createException(
+          "each required clause in the [filter] of a nested [knn] must read either only the fields of [%s] or only the document, but one reads %.500s; use [nested] for the fields of another level",
+          level, fields);
+    }
+    return testsElement;
+  }
+
+  /** A nested query is a leaf. */
+  private static Stream<QueryPlan> streamLeaves(QueryPlan plan) {
+    List<QueryPlan> others =
+        switch (plan) {
+          case QueryPlan.Filtered filtered -> filtered.exclusions();
+          case QueryPlan.Rescored rescored ->
+              Lists.transform(rescored.functions(), QueryPlan.FunctionPlan::filter);
+          default -> List.of();
+        };
+    return plan instanceof QueryPlan.Nested || plan.listPositiveClauses().isEmpty()
+        ? Stream.of(plan)
+        : Stream.concat(plan.listPositiveClauses().stream(), others.stream())
+            .flatMap(NeighborFilter::streamLeaves);
+  }
+
+  private static Stream<String> streamFields(QueryPlan leaf) {
+    return switch (leaf) {
+      case QueryPlan.InPostings postings -> Stream.of(postings.key().field());
+      case QueryPlan.HasTerms terms -> Stream.of(terms.field());
+      case QueryPlan.InRange range -> Stream.of(range.field());
+      case QueryPlan.InValues values -> Stream.of(values.field());
+      case QueryPlan.InRegion region -> Stream.of(region.field());
+      case QueryPlan.HasVector vector -> Stream.of(vector.field().name());
+      default -> Stream.empty();
     };
   }
 }

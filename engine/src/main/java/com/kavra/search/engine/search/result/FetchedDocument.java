@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 unless the request asks for it; likewise {@code seqNo}
  * @param source the filtered {@code _source}; null if the request does not fetch it
  * @param highlights fragments by field name, in the order of the request; empty if there are none
- * @param explanations if the request asks for them, those of the query and of each rescore query
+ * @param explanations if the request asks for them, those of the query, of each rescore query, and
+ *     of each query of a {@code hybrid}
  * @param fields the JSON object of the {@code docvalue_fields}; null if there are none
  */
 public record FetchedDocument(

@@ -47,12 +47,14 @@ public final class ResultMerger {
         left.hitCount() + right.hitCount(),
         left.isHitCountExact() && right.isHitCountExact(),
         isRightHigher ? right.maxScore() : left.maxScore(),
-        mergeHits(
-            request.sort(),
-            request.from() + request.size(),
-            request.collapse() != null,
-            left.hits(),
-            right.hits()),
+        request.hybrid() != null
+            ? HybridRankings.mergeRankings(request.hybrid(), left.hits(), right.hits())
+            : mergeHits(
+                request.sort(),
+                request.from() + request.size(),
+                request.collapse() != null,
+                left.hits(),
+                right.hits()),
         PartialAggregation.mergeAll(left.aggregations(), right.aggregations()));
   }
 

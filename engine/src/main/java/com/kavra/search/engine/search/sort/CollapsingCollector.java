@@ -2,11 +2,8 @@ package com.kavra.search.engine.search.sort;
 
 import static java.util.Objects.requireNonNull;
 
-import com.kavra.search.engine.Leaf;
-import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.search.cache.LeafContext;
-import com.kavra.search.engine.search.postings.TermOrdinals;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.model.ErrorType;
@@ -21,11 +18,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
-import java.util.function.LongFunction;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,9 +52,6 @@ public final class CollapsingCollector implements HitCollector {
 
   private record KeyedHit(long key, RankedHit hit) {}
 
-  /** Reads the groups of one leaf's documents. Equal ids mean equal values. */
-  private record GroupReader(IntToLongFunction idReader, IntFunction<SortValue> valueReader) {}
-
   public CollapsingCollector(SortPlan plan, FieldMapping field, int limit, IndexId indexId) {
     this.plan = plan;
     this.field = field;
@@ -89,7 +78,7 @@ public final class CollapsingCollector implements HitCollector {
   @Override
   public void startLeaf(LeafContext context) {
     reader = new HitReader(plan, indexId, 0, context);
-    groups = field.type().isNumeric() ? openNumbers(context.getLeaf()) : openKeywords(context);
+    groups = GroupReader.openLeaf(field, context);
     knownHits.clear();
     threshold = hits.size() == limit ? reader.computeKey(hits.getLast()) : Long.MAX_VALUE;
     if (!plan.searchAfter().isEmpty()) {
@@ -186,49 +175,5 @@ public final class CollapsingCollector implements HitCollector {
     hits.add(added);
     hitsByGroup.put(group, added);
     groupsByHit.put(added, group);
-  }
-
-  /** The id of the group without a value is also the id of one value, so it is never remembered. */
-  private GroupReader openNumbers(Leaf leaf) {
-    NumericColumn column = leaf.getColumn(field.name());
-    IntPredicate hasValue = document -> column != null && column.hasValue(document);
-    IntToLongFunction idReader =
-        document ->
-            hasValue.test(document)
-                ? requireNonNull(column).getValue(document, 0)
-                : NumericColumn.ABSENT;
-    LongFunction<SortValue> decoder =
-        id ->
-            field.type().isIntegral()
-                ? new SortValue.OfLong(id)
-                : new SortValue.OfDouble(field.decodeValue(id));
-    return new GroupReader(
-        idReader,
-        document ->
-            hasValue.test(document)
-                ? decoder.apply(idReader.applyAsLong(document))
-                : new SortValue.Missing());
-  }
-
-  private GroupReader openKeywords(LeafContext context) {
-    TermIds termIds = TermOrdinals.loadTermIds(context, field.name());
-    int[] buffer = new int[1];
-    IntToLongFunction idReader =
-        document -> {
-          if (termIds instanceof TermOrdinals ordinals) {
-            return ordinals.getOrdinal(document, /* isHighest= */ false);
-          }
-          buffer[0] = document;
-          termIds.gatherIds(buffer, 1, buffer);
-          return buffer[0];
-        };
-    return new GroupReader(
-        idReader,
-        document -> {
-          int id = (int) idReader.applyAsLong(document);
-          return id == TermIds.NONE
-              ? new SortValue.Missing()
-              : new SortValue.OfString(termIds.getTerm(id, new BytesRef()).utf8ToString());
-        });
   }
 }

@@ -42,6 +42,8 @@ public final class SearchBodies {
   public static final List<String> QUERY_PARAMETERS =
       List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
 
+  static final String PIPELINE_PARAMETER = "search_pipeline";
+
   static final List<String> LIST_PARAMETERS = List.of("docvalue_fields", "stored_fields");
 
   /** URL parameters whose entries follow those of the body. */
@@ -72,6 +74,10 @@ public final class SearchBodies {
       merged.put("track_total_hits", true);
     }
     merged.setAll(RequestTrees.parseObject(json));
+    if (overrides.has(PIPELINE_PARAMETER) && merged.path(PIPELINE_PARAMETER).isObject()) {
+      throw ErrorType.ILLEGAL_ARGUMENT.createException(
+          "a search cannot have both an inline [search_pipeline] and the parameter of that name");
+    }
     for (String name : APPENDED_PARAMETERS) {
       if (merged.hasNonNull(name) && overrides.get(name) instanceof ArrayNode appended) {
         JsonNode own = merged.get(name);
@@ -142,6 +148,10 @@ public final class SearchBodies {
       if (value != null) {
         overrides.put(name, value.isEmpty() ? "true" : value);
       }
+    }
+    String pipeline = request.findParameter(PIPELINE_PARAMETER);
+    if (pipeline != null) {
+      overrides.put(PIPELINE_PARAMETER, pipeline);
     }
     for (String key : request.getList("sort")) {
       ArrayNode sort = overrides.withArrayProperty("sort");

@@ -58,7 +58,7 @@ public final class SearchEndpoints {
             .withParameters(Parameters.SOURCE_FILTER)
             .withParameters(ResponseFormat.PARAMETERS)
             .withParameters(TUNING_PARAMETERS)
-            .withParameters("sort", "scroll", "stats"),
+            .withParameters("sort", "scroll", "stats", SearchBodies.PIPELINE_PARAMETER),
         this::search);
     scrolls.register(router);
     new ExplainEndpoint(coordinator).register(router);
@@ -94,6 +94,10 @@ public final class SearchEndpoints {
       if (search.pointInTime() != null) {
         throw ErrorType.VALIDATION.createException(
             "using [point in time] is not allowed in a scroll context");
+      }
+      if (search.request().hybrid() != null) {
+        throw ErrorType.ILLEGAL_ARGUMENT.createException(
+            "a scroll does not support [hybrid]; page with [from] and [pagination_depth]");
       }
       return scrolls.startScroll(request, search);
     }
