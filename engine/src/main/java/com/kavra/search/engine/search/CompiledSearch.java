@@ -44,6 +44,7 @@ public final class CompiledSearch {
   private final @Nullable FieldMapping collapseField;
   private final List<QueryPlan> rescoreQueries;
   private final List<CompiledSearch> rankings;
+  private final List<QueryPlan.Neighbors> neighborPlans;
   private final NamedPlans namedQueries;
   private final @Nullable FlatQuery flatQuery;
 
@@ -108,6 +109,7 @@ public final class CompiledSearch {
                         new CompiledSearch(
                             ranking, indexId, schema, fallbackFields, nowMillis, weights, null))
                 .toList();
+    neighborPlans = compiler.getNeighborPlans();
     int rankingClauseCount = 0;
     for (CompiledSearch ranking : rankings) {
       rankingClauseCount += ranking.clauseCount;
@@ -253,6 +255,10 @@ public final class CompiledSearch {
   /** Returns the searches of {@link Hybrid#listRankings}, which share the weights of this one. */
   List<CompiledSearch> getRankings() {
     return rankings;
+  }
+
+  List<QueryPlan.Neighbors> getNeighborPlans() {
+    return neighborPlans;
   }
 
   List<QueryPlan> getRescoreQueries() {

@@ -10,7 +10,6 @@ import com.kavra.search.engine.search.flat.FlatQuery;
 import com.kavra.search.engine.search.neighbor.NeighborQuery;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
-import com.kavra.search.engine.search.plan.NeighborResolver;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
@@ -137,8 +136,9 @@ public final class LeafSearcher implements SnapshotSearcher {
 
   private ResumableTask<QueryResult> startExecution(
       CompiledSearch search, long[] statistics, EngineSnapshot snapshot, SearchScope scope) {
-    if (search.getRequest().isDerived()) {
-      NeighborResolver.streamNeighborPlans(search.getQuery())
+    if (!search.getNeighborPlans().isEmpty()) {
+      search
+          .getNeighborPlans()
           .forEach(new NeighborTasks(cache, snapshot, scope.partitions())::checkNeighbors);
     }
     ResumableTask<QueryResult> execution =

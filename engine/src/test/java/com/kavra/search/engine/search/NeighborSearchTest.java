@@ -279,6 +279,33 @@ final class NeighborSearchTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'post_filter':%s",
+        "'aggs':{'near':{'filter':%s}}",
+        "'query':{'bool':{'must_not':%s}}",
+        "'rescore':{'query':{'rescore_query':%s}}",
+        "'query':{'function_score':{'functions':[{'filter':%s,'weight':2}]}}",
+        "'query':{'hybrid':{'queries':[%s]}}"
+      })
+  void replacedNeighborIsDetectedInEveryPosition(String template) throws IOException {
+    try (VectorFixture fixture =
+        new VectorFixture(directory, new VectorSpace(2, SpaceType.L2), 1)) {
+      fixture.indexItem("a", new Item(1, "x", new float[] {0, 0}, List.of()));
+      SearchRequest request =
+          fixture.resolveSearch(
+              "{" + template.formatted("{'knn':{'vector':{'vector':[0,0],'k':1}}}") + "}",
+              /* requiresSameVectors= */ true);
+      assertThat(fixture.search(request)).hasSize(template.contains("must_not") ? 0 : 1);
+
+      fixture.indexItem("a", new Item(1, "x", new float[] {1, 0}, List.of()));
+
+      assertThatThrownBy(() -> fixture.search(request))
+          .hasMessageContaining("has changed since it was selected");
+    }
+  }
+
   @Test
   void damagedRowFailsTheSearch() throws IOException {
     try (VectorFixture fixture =

@@ -26,7 +26,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Looks up the neighbors of a plan once for all leaves of a snapshot. Confined to one task. */
 public final class NeighborResolver {
@@ -95,16 +94,6 @@ public final class NeighborResolver {
             ParentMatcher.matchInLevel(documents, leaf),
             binder.bindMatcher(plan.filter().elements()));
     return ListedScorer.create(scores, filter, leaf.getMaxDocument());
-  }
-
-  /**
-   * Returns the plans below {@code plan} that fail a search if one of their neighbors no longer
-   * matches.
-   */
-  public static Stream<QueryPlan.Neighbors> streamNeighborPlans(QueryPlan plan) {
-    return plan instanceof QueryPlan.Neighbors neighbors
-        ? Stream.of(neighbors)
-        : plan.listPositiveClauses().stream().flatMap(NeighborResolver::streamNeighborPlans);
   }
 
   private List<Located> locateNeighbors(QueryPlan.Neighbors plan, LeafContext context) {

@@ -38,6 +38,9 @@ public final class QueryCompiler {
   private final ValueQueryCompiler values;
   private final TextQueryCompiler texts;
 
+  /** One plan of each resolved {@code knn} query. Shared by copies. */
+  private final List<QueryPlan.Neighbors> neighborPlans;
+
   /** The nested level of the documents that the compiled queries match. */
   private final String level;
 
@@ -47,7 +50,8 @@ public final class QueryCompiler {
         weights,
         nowMillis,
         new ClauseCounter(isDerived ? QueryParser.MAX_DERIVED_CLAUSE_COUNT : 0),
-        NestedLevels.ROOT);
+        NestedLevels.ROOT,
+        new ArrayList<>(0));
   }
 
   private QueryCompiler(
@@ -55,7 +59,9 @@ public final class QueryCompiler {
       WeightTable weights,
       long nowMillis,
       ClauseCounter clauses,
-      String level) {
+      String level,
+      List<QueryPlan.Neighbors> neighborPlans) {
+    this.neighborPlans = neighborPlans;
     this.schema = schema;
     this.clauses = clauses;
     mapping = schema.mapping();
@@ -74,12 +80,18 @@ public final class QueryCompiler {
     nowMillis = outer.nowMillis;
     values = outer.values;
     texts = outer.texts;
+    neighborPlans = outer.neighborPlans;
     this.level = level;
   }
 
   /** Returns the number of terms and ranges in all queries that have been compiled. */
   public int getClauseCount() {
     return clauses.getClauseCount();
+  }
+
+  /** Returns one plan for each {@code knn} query that has been compiled, in any position. */
+  public List<QueryPlan.Neighbors> getNeighborPlans() {
+    return neighborPlans;
   }
 
   public Mapping getMapping() {
@@ -120,7 +132,8 @@ public final class QueryCompiler {
    * towards the limit.
    */
   public QueryCompiler createRepeatCompiler() {
-    return new QueryCompiler(schema, weights, nowMillis, new ClauseCounter(clauses), level);
+    return new QueryCompiler(
+        schema, weights, nowMillis, new ClauseCounter(clauses), level, neighborPlans);
   }
 
   /** Like {@link #compileFilter}, for a plan that is bound without weights. */
@@ -233,11 +246,16 @@ public final class QueryCompiler {
         || query.row().length != new RowFormat(field.getVectorSpace()).getRowBytes()) {
       return new QueryPlan.None();
     }
-    return new QueryPlan.Neighbors(
-        field,
-        query,
-        NeighborFilter.compile(query.filter(), field, this),
-        boost.isScoring() ? boost.factor() : 0);
+    QueryPlan.Neighbors plan =
+        new QueryPlan.Neighbors(
+            field,
+            query,
+            NeighborFilter.compile(query.filter(), field, this),
+            boost.isScoring() ? boost.factor() : 0);
+    if (neighborPlans.stream().noneMatch(other -> other.definition().row() == query.row())) {
+      neighborPlans.add(plan);
+    }
+    return plan;
   }
 
   private QueryPlan compileRegion(SearchQuery.InRegion query) {
