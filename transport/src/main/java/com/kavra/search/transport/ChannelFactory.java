@@ -56,6 +56,7 @@ final class ChannelFactory implements AutoCloseable {
   private final Map<Lane, EventLoopGroup> dedicatedLoops = new EnumMap<>(Lane.class);
 
   private final LargeFrameExecutor largeFrameExecutor;
+  private final MessageCounts messageCounts = new MessageCounts();
   private final BackgroundResolverGroup resolvers = new BackgroundResolverGroup();
   private final UnauthenticatedConnections unauthenticatedConnections =
       new UnauthenticatedConnections(Runtime.getRuntime().maxMemory() / 32);
@@ -95,6 +96,10 @@ final class ChannelFactory implements AutoCloseable {
 
   PollingEventLoop selectEventLoop(Lane lane) {
     return (PollingEventLoop) dedicatedLoops.getOrDefault(lane, eventLoops).next();
+  }
+
+  MessageCounts getMessageCounts() {
+    return messageCounts;
   }
 
   boolean hasDedicatedLoop(Lane lane) {

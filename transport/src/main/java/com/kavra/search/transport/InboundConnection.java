@@ -75,9 +75,14 @@ final class InboundConnection extends FrameDecoder {
   }
 
   private void createQueues(PollingEventLoop eventLoop) {
-    sendQueue = new SendQueue<>(eventLoop, responses -> sendQueue.write(channel, responses));
+    sendQueue = new SendQueue<>(eventLoop, responses -> writeResponses(sendQueue, responses));
     overflowQueue =
-        new SendQueue<>(eventLoop, responses -> overflowQueue.write(channel, responses));
+        new SendQueue<>(eventLoop, responses -> writeResponses(overflowQueue, responses));
+  }
+
+  private void writeResponses(SendQueue<Response> queue, List<Response> responses) {
+    channelFactory.getMessageCounts().recordSocketWrite();
+    queue.write(channel, responses);
   }
 
   @Override
@@ -172,9 +177,11 @@ final class InboundConnection extends FrameDecoder {
     CompletableFuture<Object> response =
         entry.handleRequest(sender, entry.type().requestCodec().read(reader));
     response.whenComplete(
-        (value, failure) ->
-            sendOutcome(
-                requestId, entry.type().lane(), encodeOutcome(requestId, entry, value, failure)));
+        (value, failure) -> {
+          BinaryWriter frame = encodeOutcome(requestId, entry, value, failure);
+          channelFactory.getMessageCounts().recordMessage(entry.type().name(), frame.getSize());
+          sendOutcome(requestId, entry.type().lane(), frame);
+        });
     return response.isDone();
   }
 

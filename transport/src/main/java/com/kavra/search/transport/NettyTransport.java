@@ -202,6 +202,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     localHandshake = localHandshake.withCompatibility(compatibility);
   }
 
+  public MessageCounts getMessageCounts() {
+    return channelFactory.getMessageCounts();
+  }
+
   /** Returns an executor on an I/O thread, for tasks that never block and take microseconds. */
   public SerialExecutor getTimerExecutor() {
     return new EventLoopExecutor(channelFactory.selectEventLoop(Lane.QUORUM));

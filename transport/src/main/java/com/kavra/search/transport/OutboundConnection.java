@@ -120,6 +120,7 @@ final class OutboundConnection {
             responseReserver,
             System.nanoTime() + timeout.toNanos(),
             new CompletableFuture<>());
+    channelFactory.getMessageCounts().recordMessage(type.name(), frame.getSize());
     if (!sendQueue.offer(new Message(frame, call))) {
       failCall(call, Reason.QUEUE_FULL, "no space for %d bytes".formatted(frame.getSize()));
     }
@@ -127,10 +128,10 @@ final class OutboundConnection {
   }
 
   <Q> void sendOneWay(OneWayMessageType<Q> type, Q message) {
-    sendQueue.offer(
-        new Message(
-            Frames.encodeRequest(Frames.ONE_WAY_REQUEST_ID, type.name(), type.codec(), message),
-            null));
+    BinaryWriter frame =
+        Frames.encodeRequest(Frames.ONE_WAY_REQUEST_ID, type.name(), type.codec(), message);
+    channelFactory.getMessageCounts().recordMessage(type.name(), frame.getSize());
+    sendQueue.offer(new Message(frame, null));
   }
 
   /** Fails everything that is pending, and every later request. */
@@ -171,6 +172,7 @@ final class OutboundConnection {
         writtenCalls.put(message.call().requestId(), message.call());
       }
     }
+    channelFactory.getMessageCounts().recordSocketWrite();
     sendQueue.write(target, messages);
   }
 

@@ -131,6 +131,23 @@ final class NettyTransportTest {
 
   /** The responses are queued in one task of the event loop, before it can write any. */
   @Test
+  void countsTheMessagesAndSocketWritesOfEachSender() throws IOException {
+    NettyTransport server = startServer(null);
+    server.register(ECHO, (_, text) -> completedFuture(text.repeat(10)));
+    NettyTransport client = startClient(null);
+
+    client.send(SERVER, ECHO, "x".repeat(100), TIMEOUT).join();
+    client.send(SERVER, ECHO, "x".repeat(100), TIMEOUT).join();
+
+    var requests = client.getMessageCounts().getCountsByTypeName().get(ECHO.name());
+    var responses = server.getMessageCounts().getCountsByTypeName().get(ECHO.name());
+    assertThat(requests.messageCount().sum()).isEqualTo(2);
+    assertThat(requests.byteCount().sum()).isBetween(200L, 250L);
+    assertThat(responses.byteCount().sum()).isBetween(2000L, 2050L);
+    assertThat(server.getMessageCounts().getSocketWriteCount()).isEqualTo(2);
+  }
+
+  @Test
   void responseThatFillsTheSendQueueDoesNotCloseItsConnection() throws IOException {
     List<Runnable> completions = new ArrayList<>();
     startServer(null)

@@ -12,6 +12,7 @@ import com.kavra.search.server.metrics.NodeStatistics.Cache;
 import com.kavra.search.server.metrics.NodeStatistics.Histogram;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
 import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import com.kavra.search.transport.MessageCounts;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -58,6 +59,7 @@ final class PrometheusRenderer {
     renderer.addVersions(map);
     renderer.addResources(resources);
     renderer.addPhases(resources.phaseTimes());
+    renderer.addMessages(resources.messageCounts());
     renderer.addReplicas(statistics.replicas());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -134,6 +136,20 @@ final class PrometheusRenderer {
                 series.put(Labels.of("phase", phase.name().toLowerCase(Locale.ROOT)), histogram));
     new Family<>("kavra_replication_", series)
         .addHistogram("phase_seconds", "Phases of read barriers and writes", Histogram::copyOf);
+  }
+
+  private void addMessages(MessageCounts counts) {
+    new Family<>("kavra_transport_", labelValues("type", counts.getCountsByTypeName()))
+        .addCounter(
+            "messages",
+            "Messages sent to other nodes, responses included",
+            type -> type.messageCount().sum())
+        .addCounter("bytes", "The size of those messages", type -> type.byteCount().sum());
+    new Family<>("kavra_transport_", Map.of(Labels.EMPTY, counts))
+        .addCounter(
+            "socket_writes",
+            "Writes to sockets, each with one or more messages",
+            MessageCounts::getSocketWriteCount);
   }
 
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {

@@ -4,10 +4,11 @@ import com.kavra.search.cluster.membership.NodeCapacity;
 import com.kavra.search.cluster.search.pointintime.PointInTimeUsage;
 import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.scheduler.memory.HeapAccounts;
+import com.kavra.search.transport.MessageCounts;
 
 /**
- * What a node can run out of, besides disk, and its phase times. Only {@code /metrics} reports
- * them.
+ * What a node can run out of, besides disk, its phase times and its messages. Only {@code /metrics}
+ * reports them.
  */
 record ResourceUsage(
     HeapAccounts heap,
@@ -17,4 +18,5 @@ record ResourceUsage(
     long maxFileCount,
     SecurityStatus security,
     PhaseTimes phaseTimes,
+    MessageCounts messageCounts,
     NodeCapacity capacity) {}

@@ -26,6 +26,7 @@ import com.kavra.search.scheduler.workers.CoreScheduler;
 import com.kavra.search.server.http.ResponseCounts;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
 import com.kavra.search.server.metrics.NodeStatistics.SearchClassUsage;
+import com.kavra.search.transport.MessageCounts;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -45,6 +46,7 @@ public record StatisticsCollector(
     SearchCache cache,
     WriteMetrics writes,
     ShardService shards,
+    MessageCounts messageCounts,
     CapacityMeter capacityMeter,
     Readiness readiness,
     ResponseCounts responseCounts,
@@ -61,6 +63,7 @@ public record StatisticsCollector(
         system.getMaxFileDescriptorCount(),
         securityStatus.get(),
         shards.getPhaseTimes(),
+        messageCounts,
         requireNonNullElse(capacityMeter.findCapacity(), NodeCapacity.ZERO));
   }
 

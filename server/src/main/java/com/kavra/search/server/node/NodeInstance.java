@@ -43,6 +43,7 @@ import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
 import com.kavra.search.server.warmup.NodeWarmUp;
 import com.kavra.search.transport.Compatibility;
 import com.kavra.search.transport.FencedTransport;
+import com.kavra.search.transport.MessageCounts;
 import com.kavra.search.transport.NettyTransport;
 import com.kavra.search.transport.Transport;
 import java.io.Closeable;
@@ -179,7 +180,9 @@ final class NodeInstance implements Closeable {
     stopAnnouncement =
         new StopAnnouncement(
             clusterNode.getHealth(), config.stopDelay(), config.isStopDelayConfigured());
-    Router router = createRouter(config, clusterNode, scheduler, cache, responseCounts);
+    Router router =
+        createRouter(
+            config, clusterNode, scheduler, cache, responseCounts, sockets.getMessageCounts());
     NodeWarmUp warmUp =
         closer.register(new NodeWarmUp(clusterNode, router, scheduler, config.dataDirectory()));
     warmUp.awaitStartup(stopRequest);
@@ -271,7 +274,8 @@ final class NodeInstance implements Closeable {
       ClusterNode node,
       CoreScheduler scheduler,
       SearchCache cache,
-      ResponseCounts responseCounts)
+      ResponseCounts responseCounts,
+      MessageCounts messageCounts)
       throws IOException {
     String nodeName = config.getNode().name();
     WriteMetrics writeMetrics = new WriteMetrics(node.getWriteCoordinator());
@@ -312,6 +316,7 @@ final class NodeInstance implements Closeable {
             cache,
             writeMetrics,
             node.getShardService(),
+            messageCounts,
             node.getCapacityMeter(),
             new Readiness(
                 node,
