@@ -80,6 +80,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [A bulk load on uneven machines](bulk-load.md)
 - [Write batching](write-batching.md)
 - [Write latency: round trips, feeds and slow leaders](write-latency.md)
+- [Aggregators for write batches](write-aggregation.md)
 - [Bounding a log entry](write-budget.md)
 - [Write buffer](write-buffer.md)
 - [Retry state](retry-state.md)

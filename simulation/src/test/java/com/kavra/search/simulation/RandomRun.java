@@ -13,6 +13,7 @@ import com.kavra.search.simulation.fault.RandomOperator;
 import com.kavra.search.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 
 /**
  * The run of one seed: a cluster of random size and settings serves clients while faults and
@@ -28,9 +29,15 @@ public final class RandomRun {
   private RandomRun() {}
 
   public static Summary run(long seed) {
+    return run(seed, UnaryOperator.identity());
+  }
+
+  /** Like {@link #run(long)}, with settings that {@code settingsEditor} has changed. */
+  public static Summary run(long seed, UnaryOperator<SimulationSettings> settingsEditor) {
     SplittableRandom random = new SplittableRandom(seed).split();
     SimulatedCluster cluster =
-        SimulatedCluster.start(seed, random.nextInt(3, 7), drawSettings(seed, random));
+        SimulatedCluster.start(
+            seed, random.nextInt(3, 7), settingsEditor.apply(drawSettings(seed, random)));
     cluster.createIndex(random.nextInt(2, 5), random.nextInt(2, 4));
     Simulator simulator = cluster.getSimulator();
     Workload workload = new Workload(cluster);
@@ -83,7 +90,8 @@ public final class RandomRun {
             shard.minEntryInterval(),
             Duration.ofSeconds(40),
             Duration.ofSeconds(4),
-            shard.comparisonInterval());
+            shard.comparisonInterval(),
+            shard.aggregationMode());
     boolean hasShortPeriods = !random.nextBoolean();
     ShardSettings drawnShard = hasShortPeriods ? expiringShard : shard;
     // Frequent comparisons keep the logs busy, so each retention also runs without them.

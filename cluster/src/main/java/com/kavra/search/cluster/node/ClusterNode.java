@@ -32,6 +32,7 @@ import com.kavra.search.cluster.shard.LearnerUpdater;
 import com.kavra.search.cluster.shard.MetadataMemoryLimiter;
 import com.kavra.search.cluster.shard.ShardClient;
 import com.kavra.search.cluster.shard.ShardService;
+import com.kavra.search.cluster.shard.aggregation.WriteAggregator;
 import com.kavra.search.cluster.shard.merge.MergeLeaseExchange;
 import com.kavra.search.cluster.snapshot.BackupRunner;
 import com.kavra.search.cluster.snapshot.DownloadService;
@@ -132,7 +133,13 @@ public final class ClusterNode {
     admin = new ControllerClient(environment, mapSource, seedCheck);
 
     ShardClient shardClient =
-        new ShardClient(transport, mapSource, timerExecutor, replication.getPhaseTimes());
+        new ShardClient(
+            transport,
+            mapSource,
+            timerExecutor,
+            replication.getPhaseTimes(),
+            settings.shard().aggregationMode());
+    WriteAggregator.start(transport, timerExecutor, heap.writeQueues);
     shardService =
         new ShardService(
             transport,

@@ -3,9 +3,12 @@ package com.kavra.search.cluster.shard;
 import com.kavra.search.cluster.AsyncSteps;
 import com.kavra.search.cluster.ClusterMapSource;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
+import com.kavra.search.cluster.shard.aggregation.AggregationMode;
+import com.kavra.search.cluster.shard.aggregation.AggregatorClient;
 import com.kavra.search.cluster.shard.ownership.MoveId;
 import com.kavra.search.cluster.shard.ownership.MoveStatus;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.cluster.shard.protocol.AggregationMessages.RoutedBatch;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.ComparisonState;
@@ -34,7 +37,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends commands to the leader of any shard. Thread-safe; futures complete on any thread.
@@ -52,6 +57,7 @@ public final class ShardClient {
   private static final Duration VOTER_CHANGE_TIMEOUT = Duration.ofSeconds(20);
 
   private final LeaderRelay relay;
+  private final AggregatorClient aggregatorClient;
   private final SerialExecutor executor;
   private final LeaderDirectory leaderDirectory;
   private final PhaseTimes phaseTimes;
@@ -61,7 +67,17 @@ public final class ShardClient {
       ClusterMapSource mapSource,
       SerialExecutor executor,
       PhaseTimes phaseTimes) {
+    this(transport, mapSource, executor, phaseTimes, AggregationMode.AUTO);
+  }
+
+  public ShardClient(
+      Transport transport,
+      ClusterMapSource mapSource,
+      SerialExecutor executor,
+      PhaseTimes phaseTimes,
+      AggregationMode aggregationMode) {
     this.phaseTimes = phaseTimes;
+    this.aggregatorClient = new AggregatorClient(transport, mapSource, executor, aggregationMode);
     this.relay = new LeaderRelay(transport);
     this.executor = executor;
     this.leaderDirectory = new LeaderDirectory(relay, mapSource, executor);
@@ -71,22 +87,34 @@ public final class ShardClient {
     return leaderDirectory;
   }
 
-  /** Makes one attempt to apply {@code batch}. Never fails. */
+  /**
+   * Makes one attempt to apply {@code batch}. Never fails.
+   *
+   * @param flushExecutor null unless the attempt may pass an aggregator, in one message with those
+   *     that this executor's queued tasks start
+   */
   public CompletableFuture<LeaderReply<BatchResult>> sendBatch(
-      LeaderRoute route, ShardId shardId, WriteBatch batch, Duration timeout) {
+      LeaderRoute route,
+      ShardId shardId,
+      WriteBatch batch,
+      Duration timeout,
+      @Nullable Executor flushExecutor) {
     long startNanos = executor.getMonotonicNanos();
-    return relay
-        .sendRequest(
-            route,
-            ShardMessages.WRITE,
-            new ShardMessages.WriteBatchRequest(shardId, batch),
-            timeout)
-        .handle(
-            (reply, failure) -> {
-              phaseTimes.recordDuration(
-                  Phase.BATCH_ROUND_TRIP, executor.getMonotonicNanos() - startNanos);
-              return failure == null ? reply : LeaderReply.fromFailure(failure);
-            });
+    var request = new ShardMessages.WriteBatchRequest(shardId, batch);
+    CompletableFuture<LeaderReply<BatchResult>> attempt =
+        flushExecutor == null || route.relay() != null
+            ? null
+            : aggregatorClient.trySendBatch(
+                new RoutedBatch(route.leader(), request), timeout, flushExecutor);
+    if (attempt == null) {
+      attempt = relay.sendRequest(route, ShardMessages.WRITE, request, timeout);
+    }
+    return attempt.handle(
+        (reply, failure) -> {
+          phaseTimes.recordDuration(
+              Phase.BATCH_ROUND_TRIP, executor.getMonotonicNanos() - startNanos);
+          return failure == null ? reply : LeaderReply.fromFailure(failure);
+        });
   }
 
   /** Makes the shard use {@code schema} and refuse requests with older schema epochs. */

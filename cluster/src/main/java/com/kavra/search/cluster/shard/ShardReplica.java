@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.shard;
 
 import com.kavra.search.cluster.GenerationLoad;
+import com.kavra.search.cluster.shard.aggregation.AggregationAdvisor;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.ownership.PartitionTable;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
@@ -205,8 +206,12 @@ public final class ShardReplica implements ReadableReplica {
     writeBatcher.setThrottle(throttle);
   }
 
-  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
-    return writeBatcher.submitBatch(batch);
+  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch, boolean isAggregated) {
+    return writeBatcher.submitBatch(batch, isAggregated);
+  }
+
+  AggregationAdvisor getAggregationAdvisor() {
+    return writeBatcher.getAggregationAdvisor();
   }
 
   /** Appends a command of another node, if this replica is in a position to. */

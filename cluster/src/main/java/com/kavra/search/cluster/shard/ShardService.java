@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.shard.protocol.AggregationMessages;
+import com.kavra.search.cluster.shard.protocol.AggregationMessages.BatchReply;
+import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
@@ -165,9 +168,21 @@ public final class ShardService {
   private void registerHandlers(Transport transport) {
     transport.register(
         ShardMessages.WRITE,
-        (_, request) ->
+        (sender, request) ->
             callReplica(
-                request.shardId(), replica -> queueMemory.submitBatch(replica, request.batch())));
+                request.shardId(),
+                replica -> {
+                  if (replica
+                      .getAggregationAdvisor()
+                      .shouldSendAdvice(request.batch(), mapSource.getMap())) {
+                    transport.sendOneWay(
+                        sender, AggregationMessages.ADVISE_AGGREGATION, request.shardId());
+                  }
+                  return queueMemory.submitBatch(
+                      replica, request.batch(), /* isAggregated= */ false);
+                }));
+    transport.register(
+        AggregationMessages.WRITE_BATCHES, (_, request) -> submitAggregatedBatches(request));
     transport.register(
         ShardMessages.COMMAND,
         (_, request) ->
@@ -194,6 +209,28 @@ public final class ShardService {
                         .thenApply(_ -> new CommandResult.Done())));
     transport.register(
         ShardMessages.GET_LEADER, (_, shardId) -> completedFuture(getLeaderView(shardId)));
+  }
+
+  private CompletableFuture<List<BatchReply>> submitAggregatedBatches(
+      AggregationMessages.ShardBatches request) {
+    List<CompletableFuture<LeaderReply<BatchResult>>> replies =
+        request.batches().stream()
+            .map(
+                batch ->
+                    callReplica(
+                        request.shardId(),
+                        replica ->
+                            queueMemory.submitBatch(replica, batch, /* isAggregated= */ true)))
+            .toList();
+    ShardReplica replica = replicas.get(request.shardId());
+    boolean isAdvised =
+        replica != null && replica.getAggregationAdvisor().isAggregationAdvised(mapSource.getMap());
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                replies.stream()
+                    .map(reply -> new BatchReply(reply.resultNow(), isAdvised))
+                    .toList());
   }
 
   private CompletableFuture<LeaderReply<CommandResult>> callGroup(

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard;
 
+import com.kavra.search.cluster.shard.aggregation.AggregationMode;
 import java.time.Duration;
 
 /**
@@ -25,7 +26,8 @@ public record ShardSettings(
     Duration minEntryInterval,
     Duration tombstoneRetention,
     Duration sessionIdleTimeout,
-    Duration comparisonInterval) {
+    Duration comparisonInterval,
+    AggregationMode aggregationMode) {
   public static final ShardSettings DEFAULT =
       new ShardSettings(
           512 << 10,
@@ -35,7 +37,8 @@ public record ShardSettings(
           Duration.ofMillis(5),
           Duration.ofMinutes(10),
           Duration.ofMinutes(10),
-          Duration.ofHours(24));
+          Duration.ofHours(24),
+          AggregationMode.AUTO);
 
   public ShardSettings withTombstoneRetention(Duration retention) {
     return new ShardSettings(
@@ -46,7 +49,8 @@ public record ShardSettings(
         minEntryInterval,
         retention,
         sessionIdleTimeout,
-        comparisonInterval);
+        comparisonInterval,
+        aggregationMode);
   }
 
   public ShardSettings withComparisonInterval(Duration interval) {
@@ -58,6 +62,20 @@ public record ShardSettings(
         minEntryInterval,
         tombstoneRetention,
         sessionIdleTimeout,
-        interval);
+        interval,
+        aggregationMode);
+  }
+
+  public ShardSettings withAggregationMode(AggregationMode mode) {
+    return new ShardSettings(
+        maxEntryBytes,
+        pipelineThresholdBytes,
+        maxQueuedBytes,
+        maxNodeQueuedBytes,
+        minEntryInterval,
+        tombstoneRetention,
+        sessionIdleTimeout,
+        comparisonInterval,
+        mode);
   }
 }

@@ -2,6 +2,8 @@ package com.kavra.search.cluster.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.kavra.search.cluster.shard.aggregation.AggregationAdvisor;
+import com.kavra.search.cluster.shard.aggregation.WriteAggregator;
 import com.kavra.search.cluster.shard.protocol.BatchResult;
 import com.kavra.search.cluster.shard.protocol.EntryResult;
 import com.kavra.search.cluster.shard.protocol.LeaderReply;
@@ -70,6 +72,12 @@ final class WriteBatcher {
   /** The copies that a leader makes of a batch, beside one for each follower. */
   private static final int LEADER_COPY_COUNT = 4;
 
+  /** The messages of one tick of the aggregators arrive within about this time. */
+  private static final long AGGREGATOR_WINDOW_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** For this long after an aggregated batch, direct ones wait for the aggregators' next tick. */
+  private static final long AGGREGATION_EXPIRY_NANOS = Duration.ofMillis(50).toNanos();
+
   private static final Duration THROTTLE_CHECK_INTERVAL = Duration.ofMillis(5);
 
   private static final LeaderReply<BatchResult> NOT_LEADER_REFUSAL =
@@ -83,6 +91,7 @@ final class WriteBatcher {
 
   private final FlushWait flushWait;
   private final PhaseTimes phaseTimes;
+  private final AggregationAdvisor aggregationAdvisor;
   private final Queue<QueuedBatch> queue = new ArrayDeque<>();
   private final Queue<QueuedBatch> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicLong arrivedBytes = new AtomicLong();
@@ -91,12 +100,16 @@ final class WriteBatcher {
   private final AtomicInteger entriesInFlight = new AtomicInteger();
   private long nextEntryNanos;
   private long meanLatencyNanos;
+  private long aggregationEndNanos;
   private boolean doWritesOverlap;
   private volatile boolean isPacing;
   private volatile boolean isClosed;
 
   private record QueuedBatch(
-      WriteBatch batch, CompletableFuture<LeaderReply<BatchResult>> reply, long arrivalNanos) {}
+      WriteBatch batch,
+      CompletableFuture<LeaderReply<BatchResult>> reply,
+      long arrivalNanos,
+      boolean isAggregated) {}
 
   WriteBatcher(
       ReplicatedGroup<EntryResult> group,
@@ -111,7 +124,8 @@ final class WriteBatcher {
     this.settings = settings;
     phaseTimes = group.getPhaseTimes();
     nextEntryNanos = writerExecutor.getMonotonicNanos();
-
+    aggregationEndNanos = nextEntryNanos;
+    aggregationAdvisor = new AggregationAdvisor(settings.aggregationMode(), nextEntryNanos);
     flushWait =
         new FlushWait(
             writerExecutor,
@@ -120,9 +134,11 @@ final class WriteBatcher {
   }
 
   /** Queues {@code batch} for the next entry, or refuses it. The future never fails. */
-  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch) {
+  CompletableFuture<LeaderReply<BatchResult>> submitBatch(WriteBatch batch, boolean isAggregated) {
     CompletableFuture<LeaderReply<BatchResult>> reply = new CompletableFuture<>();
-    arrivals.add(new QueuedBatch(batch, reply, writerExecutor.getMonotonicNanos()));
+    long nowNanos = writerExecutor.getMonotonicNanos();
+    aggregationAdvisor.recordBatch(batch, nowNanos);
+    arrivals.add(new QueuedBatch(batch, reply, nowNanos, isAggregated));
     if (isClosed) {
       // The writer thread may have ended, and an unanswered batch would keep its memory reserved.
       refuseArrivals();
@@ -133,6 +149,10 @@ final class WriteBatcher {
       writerExecutor.execute(this::appendEntries);
     }
     return reply;
+  }
+
+  AggregationAdvisor getAggregationAdvisor() {
+    return aggregationAdvisor;
   }
 
   void setThrottle(BooleanSupplier throttle) {
@@ -201,6 +221,9 @@ final class WriteBatcher {
       arrival.reply().complete(new LeaderReply.Failed<>(LeaderReply.Reason.BUSY, e.getMessage()));
       return;
     }
+    if (arrival.isAggregated()) {
+      aggregationEndNanos = arrival.arrivalNanos() + AGGREGATION_EXPIRY_NANOS;
+    }
     queue.add(arrival);
     queuedBytes += sizeBytes;
   }
@@ -216,6 +239,11 @@ final class WriteBatcher {
       long remainingNanos = nextEntryNanos - writerExecutor.getMonotonicNanos();
       if (remainingNanos > 0 && shouldAwaitInterval()) {
         pauseAppends(Duration.ofNanos(remainingNanos));
+        return;
+      }
+      long tickNanos = computeNanosUntilEndOfTick();
+      if (tickNanos > 0) {
+        pauseAppends(Duration.ofNanos(Math.min(tickNanos, AGGREGATOR_WINDOW_NANOS)));
         return;
       }
       if (group.isThrottled() || throttle.getAsBoolean()) {
@@ -260,9 +288,32 @@ final class WriteBatcher {
         && queuedBytes < (long) Math.max(1, entryCount) * settings.pipelineThresholdBytes();
   }
 
+  /**
+   * Returns how long to wait, so that one entry holds the batches of one tick of the aggregators.
+   */
+  private long computeNanosUntilEndOfTick() {
+    long nowNanos = writerExecutor.getMonotonicNanos();
+    if (nowNanos - aggregationEndNanos >= 0 || queuedBytes >= settings.maxEntryBytes()) {
+      return 0;
+    }
+    long tickNanos = WriteAggregator.TICK_INTERVAL.toNanos();
+    return queue.stream()
+        .mapToLong(
+            queued ->
+                queued.arrivalNanos()
+                    - nowNanos
+                    + (queued.isAggregated() ? AGGREGATOR_WINDOW_NANOS : tickNanos))
+        .min()
+        .orElseThrow();
+  }
+
   private long computeIntervalNanos(List<QueuedBatch> members) {
     long sessionCount =
-        members.stream().mapToLong(queued -> queued.batch().sessionId()).distinct().count();
+        members.stream()
+            .filter(queued -> !queued.isAggregated())
+            .mapToLong(queued -> queued.batch().sessionId())
+            .distinct()
+            .count();
     long minNanos = settings.minEntryInterval().toNanos();
     return Math.max(
         Math.clamp(minNanos * sessionCount / SESSIONS_PER_INTERVAL, minNanos, 2 * minNanos),

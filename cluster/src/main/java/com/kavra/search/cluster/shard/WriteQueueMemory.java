@@ -33,7 +33,8 @@ final class WriteQueueMemory {
   }
 
   /** Submits {@code batch} to {@code replica} and counts it until its reply, or refuses it. */
-  CompletableFuture<LeaderReply<BatchResult>> submitBatch(ShardReplica replica, WriteBatch batch) {
+  CompletableFuture<LeaderReply<BatchResult>> submitBatch(
+      ShardReplica replica, WriteBatch batch, boolean isAggregated) {
     ShardId shardId = replica.getShardId();
     long sizeBytes = batch.getSizeBytes();
     long shardBytes = usedBytesByShard.get(shardId);
@@ -45,7 +46,9 @@ final class WriteQueueMemory {
                   .formatted(limitBytes)));
     }
     addUsedBytes(shardId, sizeBytes);
-    return replica.submitBatch(batch).whenComplete((_, _) -> addUsedBytes(shardId, -sizeBytes));
+    return replica
+        .submitBatch(batch, isAggregated)
+        .whenComplete((_, _) -> addUsedBytes(shardId, -sizeBytes));
   }
 
   private void addUsedBytes(ShardId shardId, long byteCount) {

@@ -229,10 +229,12 @@ final class ShardChannel {
     if (returnsSources) {
       context.expectedSources().reserveReply(route);
     }
+    boolean mayBeAggregated = attemptNumber == 1 && !returnsSources;
     var _ =
         context
             .shardClient()
-            .sendBatch(route, shardId, batch.batch, ATTEMPT_TIMEOUT)
+            .sendBatch(
+                route, shardId, batch.batch, ATTEMPT_TIMEOUT, mayBeAggregated ? executor : null)
             .thenAccept(
                 reply ->
                     executor.execute(

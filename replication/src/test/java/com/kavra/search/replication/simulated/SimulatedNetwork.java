@@ -55,6 +55,7 @@ public final class SimulatedNetwork {
   private final List<Hold> holds = new ArrayList<>();
   private final Map<String, SimulatedTransport> transportsByHost = new HashMap<>();
   private final Set<Link> cutLinks = new HashSet<>();
+  private final Map<String, Duration> delaysByHost = new HashMap<>();
   private Duration minDelay = Duration.ofNanos(50_000);
   private Duration maxDelay = Duration.ofMillis(1);
   private double lossProbability;
@@ -112,6 +113,11 @@ public final class SimulatedNetwork {
   /** Sets the most that a message takes beyond the minimum. */
   public void setMaxDelay(Duration delay) {
     maxDelay = delay;
+  }
+
+  /** Adds {@code delay} to each message from or to {@code host}. */
+  public void setHostDelay(String host, Duration delay) {
+    delaysByHost.put(host, delay);
   }
 
   public void setLossProbability(double probability) {
@@ -185,6 +191,9 @@ public final class SimulatedNetwork {
       return;
     }
     long delayNanos = minDelay.toNanos() + simulator.drawSkewedNanos(maxDelay);
+    delayNanos +=
+        delaysByHost.getOrDefault(fromHost, Duration.ZERO).toNanos()
+            + delaysByHost.getOrDefault(toHost, Duration.ZERO).toNanos();
     if (drawEvent(lateProbability)) {
       delayNanos += simulator.drawSkewedNanos(maxLateDelay);
     }

@@ -104,7 +104,10 @@ public record NodeConfig(
                         "shard.tombstone_retention", ShardSettings.DEFAULT.tombstoneRetention()))
                 .withComparisonInterval(
                     reader.getDuration(
-                        "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval())),
+                        "shard.comparison_interval", ShardSettings.DEFAULT.comparisonInterval()))
+                .withAggregationMode(
+                    reader.getEnum(
+                        "shard.write_aggregation", ShardSettings.DEFAULT.aggregationMode())),
             WriteSettings.createForNode(
                 Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors()),
             (reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)

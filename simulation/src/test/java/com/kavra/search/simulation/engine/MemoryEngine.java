@@ -94,6 +94,7 @@ public final class MemoryEngine implements ShardEngine {
   private boolean isTombstoneLimitReached;
   private long maxDocumentCount = Long.MAX_VALUE;
   private long refusalInterval = Long.MAX_VALUE;
+  private boolean defersWrites = true;
 
   MemoryEngine(
       ShardId shard,
@@ -137,7 +138,7 @@ public final class MemoryEngine implements ShardEngine {
       @Override
       public boolean tryAdmit(int index, PartitionId partition) {
         return !deferredIds.contains(operations.get(index).id())
-            && (timestampMillis % 4 != 0 || admittedCount++ == 0);
+            && (!defersWrites || timestampMillis % 4 != 0 || admittedCount++ == 0);
       }
 
       @Override
@@ -337,6 +338,11 @@ public final class MemoryEngine implements ShardEngine {
   /** Makes one in {@code interval} writes get 429, depending only on its log entry. */
   public void setRefusalInterval(long interval) {
     refusalInterval = interval;
+  }
+
+  /** For a test that counts messages. Call it on every replica, before the first write. */
+  public void disableDeferrals() {
+    defersWrites = false;
   }
 
   public void setMetadataShareBytes(long byteCount) {

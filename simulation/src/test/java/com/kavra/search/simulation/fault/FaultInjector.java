@@ -53,8 +53,7 @@ public final class FaultInjector {
     network.setLateMessages(random.nextBoolean() ? 0.02 : 0, Duration.ofSeconds(8));
     // A write batch relies on at-most-once delivery for I4; its duplicates are the sender's
     // retries.
-    network.setDuplicates(
-        random.nextBoolean() ? 0.02 : 0, type -> !type.matches("shard\\.write(\\.relayed)?"));
+    network.setDuplicates(random.nextBoolean() ? 0.02 : 0, type -> !type.startsWith("shard.write"));
   }
 
   public void injectFault() {

@@ -39,7 +39,8 @@ final class WriteQueueScenarioTest {
                       DEFAULTS.minEntryInterval(),
                       DEFAULTS.tombstoneRetention(),
                       DEFAULTS.sessionIdleTimeout(),
-                      DEFAULTS.comparisonInterval())));
+                      DEFAULTS.comparisonInterval(),
+                      DEFAULTS.aggregationMode())));
   private final SimulatedNode leader = scenario.getLeader(scenario.source);
   private final SimulatedNode follower = scenario.getFollower(scenario.source);
 
