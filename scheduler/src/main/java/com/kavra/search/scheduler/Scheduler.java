@@ -2,6 +2,7 @@ package com.kavra.search.scheduler;
 
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.util.concurrent.Executor;
 
 /**
@@ -28,8 +29,8 @@ public interface Scheduler {
   }
 
   /**
-   * Returns whether {@code shape} is above the cheapest cost level, and the tasks of those levels
-   * have a backlog.
+   * Returns whether {@code shape} is above the cheapest cost level that has traffic, and the costly
+   * levels have a backlog.
    */
   default boolean isCostlyBacklog(int shape) {
     return false;
@@ -71,6 +72,11 @@ public interface Scheduler {
   /** Returns how long a simple task would wait for a worker if it were submitted now. */
   default long estimateQueueDelayNanos() {
     return 0;
+  }
+
+  /** Returns the recent load of the workers, from which coordinators derive their credit. */
+  default WorkerLoad getWorkerLoad() {
+    return WorkerLoad.IDLE;
   }
 
   /** Returns the node's accounts. By default, each caller gets accounts of its own. */

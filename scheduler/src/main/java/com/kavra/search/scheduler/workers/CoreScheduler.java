@@ -9,6 +9,7 @@ import com.kavra.search.scheduler.SearchLoad;
 import com.kavra.search.scheduler.SearchTask;
 import com.kavra.search.scheduler.memory.HeapAccounts;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Simple searches, on one of the {@link SearchWorkers} for each core. Those that only look
  *       cheap move to the next class.
  *   <li>Expensive searches, as {@link ExpensiveWorkMode} and {@link ExpensiveQueue} describe. They
- *       keep about a tenth of a contended core.
+ *       keep about a tenth of a contended core, until {@link ExpensiveSuspension} stops them.
  *   <li>Indexing, merging and moves, on threads that keep about a quarter of a contended core. The
  *       larger share is needed because a backlog in this class ends in rejected writes.
  * </ol>
@@ -51,6 +52,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   private final HeapAccounts heapAccounts = HeapAccounts.createForProcess();
   private final MemoryBudget memoryBudget = MemoryBudget.createForHeap(heapAccounts);
   private final ExpensiveQueue expensiveQueue;
+  private final ExpensiveSuspension suspension = new ExpensiveSuspension(System.nanoTime());
   private final SearchWorkers searchWorkers;
   private final @Nullable WorkerPool lowPriorityWorkers;
   private final ThreadPoolExecutor backgroundExecutor;
@@ -78,7 +80,10 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
                 KernelPriority.BATCH,
                 "expensive-",
                 new LowPriorityWork(
-                    expensiveQueue, this::createExpensivePacer, searchWorkers::enqueueTask),
+                    expensiveQueue,
+                    this::pollExpensiveTurn,
+                    this::createExpensivePacer,
+                    searchWorkers::enqueueTask),
                 overrunMonitor);
     // A long merge and a long export must leave a thread for flushes, even on one core.
     int backgroundThreadCount = workerCount + 2;
@@ -168,6 +173,11 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public WorkerLoad getWorkerLoad() {
+    return searchWorkers.getLoad();
+  }
+
+  @Override
   public HeapAccounts getHeapAccounts() {
     return heapAccounts;
   }
@@ -249,6 +259,20 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     return true;
   }
 
+  /** While expensive searches are suspended, one worker continues the demoted ones. */
+  private ExpensiveQueue.@Nullable Turn pollExpensiveTurn(int workerIndex) {
+    ExpensiveSuspension.State state = suspension.updateState(getWorkerLoad(), System.nanoTime());
+    if (state == ExpensiveSuspension.State.RUNNING) {
+      return expensiveQueue.poll();
+    }
+    if (state == ExpensiveSuspension.State.REJECTED) {
+      expensiveQueue
+          .rejectAdmitted("the node's simple searches leave no CPU time for expensive ones")
+          .forEach(searchWorkers::enqueueTask);
+    }
+    return workerIndex == 0 ? expensiveQueue.pollDemoted() : null;
+  }
+
   private void wakeExpensiveWorker() {
     if (lowPriorityWorkers == null) {
       searchWorkers.wakeWorker();
@@ -273,8 +297,12 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     }
   }
 
-  private void runCooperativeStep() {
-    ExpensiveQueue.Turn turn = expensiveQueue.poll();
+  private void runCooperativeStep(int workerIndex) {
+    // No other work waits if the simple queue is empty, so nothing needs to be suspended.
+    ExpensiveQueue.Turn turn =
+        searchWorkers.getQueuedCount() == 0
+            ? expensiveQueue.poll()
+            : pollExpensiveTurn(workerIndex);
     if (turn == null) {
       return;
     }
@@ -304,7 +332,7 @@ public final class CoreScheduler implements Scheduler, AutoCloseable {
     public void runStep(int workerIndex) {
       if (expensiveQueue.getSize() > 0 && isExpensiveTurn(workerIndex)) {
         lastExpensiveSliceNanos[workerIndex] = System.nanoTime();
-        runCooperativeStep();
+        runCooperativeStep(workerIndex);
       } else {
         simpleWork.runStep(workerIndex);
       }

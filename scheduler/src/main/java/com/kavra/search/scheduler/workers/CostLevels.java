@@ -118,6 +118,16 @@ final class CostLevels {
     return false;
   }
 
+  /** Returns the lowest level that has recently started a task, or else the first. */
+  CostQueue getCheapestActiveQueue(long nowNanos) {
+    for (int level = 0; level < LEVEL_COUNT; level++) {
+      if (queues[level].hasTraffic(nowNanos)) {
+        return queues[level];
+      }
+    }
+    return queues[0];
+  }
+
   CostQueue getFirstQueue() {
     return queues[0];
   }

@@ -46,6 +46,8 @@ final class CostQueue {
   /** Keeps one pause from inflating the estimated delay. */
   private static final long MAX_INTERVAL_SAMPLE_NANOS = Duration.ofMillis(5).toNanos();
 
+  private static final long TRAFFIC_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
+
   private final int capacity;
   private final LoadShedder loadShedder;
 
@@ -67,7 +69,7 @@ final class CostQueue {
   CostQueue(int capacity, long nowNanos) {
     this.capacity = capacity;
     loadShedder = new LoadShedder(TARGET_DELAY, nowNanos);
-    lastStartNanos = nowNanos;
+    lastStartNanos = nowNanos - TRAFFIC_MEMORY_NANOS;
     lastLongQueueNanos = nowNanos - MAX_SHORT_QUEUE_SHEDDING_NANOS;
   }
 
@@ -169,6 +171,18 @@ final class CostQueue {
     lastStartNanos = nowNanos;
     lastStartedSearchKey = entry.getSearchKey();
     startIntervalNanos.addSample(Math.clamp(intervalNanos, 0, MAX_INTERVAL_SAMPLE_NANOS));
+  }
+
+  /** Returns whether a task has started within {@link #TRAFFIC_MEMORY_NANOS}. */
+  boolean hasTraffic(long nowNanos) {
+    return nowNanos - lastStartNanos < TRAFFIC_MEMORY_NANOS;
+  }
+
+  /** Returns how long {@code entry}, which has just been taken, or an older task has waited. */
+  long getLongestWaitNanos(TaskEntry entry, long nowNanos) {
+    TaskEntry oldest = newTasks.peekFirst();
+    return Math.max(
+        nowNanos - entry.getSubmitNanos(), oldest == null ? 0 : nowNanos - oldest.getSubmitNanos());
   }
 
   int getSize() {

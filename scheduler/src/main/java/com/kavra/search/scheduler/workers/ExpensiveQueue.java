@@ -113,6 +113,33 @@ final class ExpensiveQueue {
   }
 
   /**
+   * Like {@link #poll}, for only the demoted task with the least CPU time. Simple searches may wait
+   * for what it builds.
+   */
+  synchronized @Nullable Turn pollDemoted() {
+    if (demoted.getSize() == 0) {
+      return null;
+    }
+    runningCount++;
+    Turn turn = new Turn(demoted.removeShortest(), false);
+    updateSize();
+    return turn;
+  }
+
+  /** Ends the waiting tasks of the first order with a 429, and removes them. */
+  synchronized List<TaskEntry> rejectAdmitted(String reason) {
+    List<TaskEntry> rejected = new ArrayList<>(admitted);
+    admitted.clear();
+    updateSize();
+    for (TaskEntry entry : rejected) {
+      if (!entry.hasEnded()) {
+        entry.endAsBusy(reason);
+      }
+    }
+    return rejected;
+  }
+
+  /**
    * Takes back a task that needs another slice, even if the queue has filled. Returns false if the
    * task has ended or is suspended instead.
    */

@@ -2,7 +2,9 @@ package com.kavra.search.scheduler.workers;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs expensive slices in {@link ExpensiveWorkMode#LOW_PRIORITY_POOL}.
@@ -19,7 +21,11 @@ final class LowPriorityWork implements WorkerPool.Work {
   /** A thread that has waited this long for a core, during one slice, competes with others. */
   private static final long CONTENDED_WAIT_NANOS = 300_000;
 
+  /** How long a thread sleeps if the queue's tasks are suspended. */
+  private static final long SUSPENDED_SLEEP_NANOS = 10_000_000;
+
   private final ExpensiveQueue queue;
+  private final IntFunction<ExpensiveQueue.@Nullable Turn> turnSource;
   private final Consumer<TaskEntry> endedTaskConsumer;
   private final ThreadLocal<ThreadState> threadStates;
 
@@ -32,19 +38,27 @@ final class LowPriorityWork implements WorkerPool.Work {
     }
   }
 
+  /**
+   * @param turnSource polls {@code queue} for the worker with the given index
+   */
   LowPriorityWork(
       ExpensiveQueue queue,
+      IntFunction<ExpensiveQueue.@Nullable Turn> turnSource,
       Supplier<BackgroundPacer> pacerFactory,
       Consumer<TaskEntry> endedTaskConsumer) {
     this.queue = queue;
+    this.turnSource = turnSource;
     this.endedTaskConsumer = endedTaskConsumer;
     threadStates = ThreadLocal.withInitial(() -> new ThreadState(pacerFactory.get()));
   }
 
   @Override
   public void runStep(int workerIndex) {
-    ExpensiveQueue.Turn turn = queue.poll();
+    ExpensiveQueue.Turn turn = turnSource.apply(workerIndex);
     if (turn == null) {
+      if (queue.getSize() > 0) {
+        LockSupport.parkNanos(SUSPENDED_SLEEP_NANOS);
+      }
       return;
     }
     long startNanos = System.nanoTime();

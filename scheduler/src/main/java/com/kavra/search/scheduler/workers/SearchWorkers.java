@@ -2,6 +2,8 @@ package com.kavra.search.scheduler.workers;
 
 import com.kavra.search.scheduler.KernelPriority;
 import com.kavra.search.scheduler.overload.LoadShedder.Tolerance;
+import com.kavra.search.scheduler.overload.WorkerLoad;
+import com.kavra.search.scheduler.overload.WorkerLoadMeter;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -57,6 +59,12 @@ final class SearchWorkers implements AutoCloseable {
   private final CostLevels levels;
   private final WorkerPool pool;
 
+  /**
+   * Measures the cheapest level that has traffic. Costlier levels yield to it, and refuse searches
+   * by themselves, so their overload must not limit the credit of all searches.
+   */
+  private final WorkerLoadMeter loadMeter;
+
   /** Follow-ups, and tasks that only pass through a worker. Their admitted searches bound them. */
   private final Queue<TaskEntry> urgentTasks = new ConcurrentLinkedQueue<>();
 
@@ -85,6 +93,8 @@ final class SearchWorkers implements AutoCloseable {
     this.demotedTaskConsumer = demotedTaskConsumer;
     coldCode = new ColdCodeDetector(clock);
     levels = new CostLevels(clock);
+    loadMeter =
+        new WorkerLoadMeter(workerCount, this::isMeasuredLevelShedding, clock.getMonotonicNanos());
     pool =
         new WorkerPool(
             workerCount,
@@ -156,7 +166,21 @@ final class SearchWorkers implements AutoCloseable {
   /** See {@link Scheduler#isCostlyBacklog}. */
   boolean isCostlyBacklog(int shape) {
     return hasCostlyBacklog()
-        && !levels.getQueue(levels.getCost(shape)).equals(levels.getFirstQueue());
+        && !levels.getQueue(levels.getCost(shape)).equals(levels.getFirstQueue())
+        && !isMeasuredLevel(levels.getQueue(levels.getCost(shape)), clock.getMonotonicNanos());
+  }
+
+  WorkerLoad getLoad() {
+    return loadMeter.getLoad(clock.getMonotonicNanos());
+  }
+
+  private boolean isMeasuredLevel(CostQueue queue, long nowNanos) {
+    return queue.equals(levels.getCheapestActiveQueue(nowNanos));
+  }
+
+  private boolean isMeasuredLevelShedding() {
+    long nowNanos = clock.getMonotonicNanos();
+    return levels.getCheapestActiveQueue(nowNanos).isShedding(nowNanos);
   }
 
   private boolean hasCostlyBacklog() {
@@ -297,7 +321,7 @@ final class SearchWorkers implements AutoCloseable {
       if (entry.hasEnded() || entry.isExpensive()) {
         dispatchTask(entry);
       } else {
-        runSlice(entry, startNanos);
+        loadMeter.recordStep(runSlice(entry, startNanos));
       }
     }
 
@@ -308,14 +332,28 @@ final class SearchWorkers implements AutoCloseable {
       }
       CostQueue currentQueue = levels.getQueue(entry);
       if (currentQueue.equals(queue) || startNanos - entry.getRankNanos() < CONGESTED_WAIT_NANOS) {
-        if (!entry.hasStarted()) {
-          queue.recordStart(entry, startNanos);
-        }
-        return runSlice(entry, startNanos);
+        return runQueuedSlice(entry, queue, startNanos);
       }
       // The cost of its shape was measured while it waited.
       currentQueue.addTask(entry);
       return 0;
+    }
+
+    private long runQueuedSlice(TaskEntry entry, CostQueue queue, long startNanos) {
+      boolean isFirstSlice = !entry.hasStarted();
+      if (isFirstSlice) {
+        queue.recordStart(entry, startNanos);
+      }
+      boolean isMeasured = isMeasuredLevel(queue, startNanos);
+      if (isFirstSlice && isMeasured) {
+        loadMeter.recordWait(queue.getLongestWaitNanos(entry, startNanos));
+      }
+      long elapsedNanos = runSlice(entry, startNanos);
+      // The time of an overloaded costlier level is available to the measured one.
+      if (isMeasured || !queue.isShedding(startNanos) || isMeasuredLevelShedding()) {
+        loadMeter.recordStep(elapsedNanos);
+      }
+      return elapsedNanos;
     }
 
     private long runSlice(TaskEntry entry, long startNanos) {

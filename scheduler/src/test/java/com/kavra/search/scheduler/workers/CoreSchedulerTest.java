@@ -161,6 +161,26 @@ class CoreSchedulerTest {
 
   @ParameterizedTest
   @EnumSource
+  void runningScanStopsAndIsRefusedWhileSimpleSearchesQueue(ExpensiveWorkMode mode) {
+    try (CoreScheduler scheduler = startScheduler(1, mode)) {
+      AtomicInteger sliceCount = new AtomicInteger();
+      FakeTask scan = new FakeTask(_ -> sliceCount.incrementAndGet() < 0);
+      scheduler.submit(scan, SearchClass.EXPENSIVE, 0);
+      await().until(() -> sliceCount.get() > 0);
+
+      for (int i = 0; i < 200; i++) {
+        submitLongSearchesForever(scheduler);
+      }
+
+      assertThat(scan.outcome)
+          .failsWithin(TIMEOUT)
+          .withThrowableThat()
+          .withMessageContaining("no CPU time for expensive ones");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void expensiveSearchFinishesWhileSimpleSearchesNeverStop(ExpensiveWorkMode mode) {
     try (CoreScheduler scheduler = startScheduler(1, mode)) {
       submitSimpleSearchesForever(scheduler);
@@ -326,6 +346,12 @@ class CoreSchedulerTest {
     submitter.outcome.thenRun(
         () -> tasks.forEach(task -> scheduler.submit(task, SearchClass.SIMPLE, 0)));
     scheduler.submit(submitter, SearchClass.SIMPLE, 0);
+  }
+
+  private static void submitLongSearchesForever(Scheduler scheduler) {
+    FakeTask task = FakeTask.createSingleStep(Duration.ofNanos(300_000));
+    task.outcome.thenRun(() -> submitLongSearchesForever(scheduler));
+    scheduler.submit(task, SearchClass.SIMPLE, 0);
   }
 
   private static void submitSimpleSearchesForever(Scheduler scheduler) {

@@ -195,6 +195,7 @@ final class FanOut<Q, R> {
           pendingSetsByPeer.computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(pendingSet);
         }
       } else if (peer != null && pendingSet.getOutstandingRequests().isEmpty()) {
+        dispatcher.updateCredit(plan, /* roundNanos= */ 0);
         throw createOverloadedException(plan);
       } else if (isRequired) {
         startBackoff();
@@ -358,11 +359,9 @@ final class FanOut<Q, R> {
           .recordDelays(request.getPeer(), transitNanos, response.queueDelayNanos(), nowNanos);
     }
     request.getPeer().recordLoad(response.queueDelayNanos(), overloaded, nowNanos);
+    request.getPeer().recordWorkerLoad(response, nowNanos);
     request.getPeer().recordServingPercent(response.servingPercent());
     List<PendingPartitions> requestSets = removeRequest(request);
-    if (overloaded || response.status() == ReadResponse.Status.ANSWERED_IN_OVERLOAD) {
-      recordOverload(request.getPeer(), requestSets, overloaded, nowNanos);
-    }
     if (requestSets.isEmpty()) {
       return List.of(request);
     } else if (response.status() == ReadResponse.Status.STALE_SCHEMA) {
@@ -370,12 +369,7 @@ final class FanOut<Q, R> {
       return List.of();
     } else if (overloaded) {
       if (!requestSets.stream().allMatch(this::survivesRejection)) {
-        if (response.queueDelayNanos() > 0) {
-          dispatcher
-              .getCredit(plan.index().id())
-              .recordShardRefusal(response.queueDelayNanos(), nowNanos);
-        }
-
+        dispatcher.updateCredit(plan, nowNanos - request.getStartNanos());
         throw createOverloadedException(plan);
       }
       requestSets.forEach(pendingSet -> pendingSet.recordFailure(request.getPeer()));
@@ -423,23 +417,6 @@ final class FanOut<Q, R> {
               body));
     }
     return abandoned;
-  }
-
-  /** Limits the credit of the index once no replica of one of {@code requestSets} has room. */
-  private void recordOverload(
-      PeerState peer, List<PendingPartitions> requestSets, boolean isRefusal, long nowNanos) {
-    if (!isRefusal) {
-      peer.markShedding(nowNanos);
-    }
-    SearchCredit credit = dispatcher.getCredit(plan.index().id());
-    credit.recordOverloadReport(nowNanos);
-    for (PendingPartitions pendingSet : requestSets) {
-      if (scope.hasCredit()
-          && !credit.isLimited()
-          && dispatcher.getSelector().areAllShedding(pendingSet.getReplicas(), nowNanos)) {
-        credit.recordOverload(nowNanos);
-      }
-    }
   }
 
   /**

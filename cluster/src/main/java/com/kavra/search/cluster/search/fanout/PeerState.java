@@ -2,8 +2,10 @@ package com.kavra.search.cluster.search.fanout;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
+import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator has learned about one node that serves its reads, which may be itself. All of
@@ -53,7 +56,8 @@ final class PeerState {
   private volatile long reportExpiryNanos;
   private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
-  private volatile long sheddingExpiryNanos;
+  private volatile WorkerLoad workerLoad = WorkerLoad.IDLE;
+  private volatile long workerLoadExpiryNanos;
   private volatile long lagExpiryNanos;
   private volatile int responseCountAtLag = -1;
   private volatile int servingPercent = UNKNOWN_PERCENT;
@@ -72,7 +76,7 @@ final class PeerState {
     reportExpiryNanos = nowNanos;
     nextPercentRequestNanos = nowNanos;
     overloadExpiryNanos = nowNanos;
-    sheddingExpiryNanos = nowNanos;
+    workerLoadExpiryNanos = nowNanos;
     lagExpiryNanos = nowNanos;
   }
 
@@ -130,9 +134,24 @@ final class PeerState {
     recoveryProbePending.set(false);
   }
 
-  /** Records that the node has answered a read which it would have refused without credit. */
-  void markShedding(long nowNanos) {
-    sheddingExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+  /**
+   * Records the load that {@code response} reports. For a refusal, and below feature version 6, it
+   * follows from the queue.
+   */
+  void recordWorkerLoad(ReadResponse<?> response, long nowNanos) {
+    WorkerLoad load = response.load();
+    long delayNanos = response.queueDelayNanos();
+    if (load != null) {
+      workerLoad = load;
+    } else if (response.body() != null) {
+      long waitNanos = Math.min(delayNanos, response.timing().queueNanos());
+      workerLoad = new WorkerLoad(waitNanos == 0 ? 50 : 100, waitNanos, /* isOverloaded= */ false);
+    } else if (response.status() == ReadResponse.Status.OVERLOADED && delayNanos > 0) {
+      workerLoad = new WorkerLoad(100, delayNanos, /* isOverloaded= */ true);
+    } else {
+      return;
+    }
+    workerLoadExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
   }
 
   void recordLoad(long queueDelayNanos, boolean overloaded, long nowNanos) {
@@ -144,9 +163,6 @@ final class PeerState {
     // An overloaded node has about this much work queued, so it stays busy while it is spared.
     overloadExpiryNanos = nowNanos + queueDelayNanos / 4;
     reportedOverloaded = overloaded;
-    if (overloaded) {
-      markShedding(nowNanos);
-    }
   }
 
   /** Records by how much a request and its reply were longer in transit than those of all nodes. */
@@ -160,9 +176,14 @@ final class PeerState {
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
   }
 
-  /** Returns whether the node has recently had too many even of the cheapest reads. */
-  boolean isShedding(long nowNanos) {
-    return nowNanos - sheddingExpiryNanos < 0;
+  /** Returns null unless the node has recently reported its load. */
+  @Nullable WorkerLoad findWorkerLoad(long nowNanos) {
+    return nowNanos - workerLoadExpiryNanos < 0 ? workerLoad : null;
+  }
+
+  /** Returns whether the node takes a full share of the reads, so that its idle time is usable. */
+  boolean isInFullService() {
+    return !suspected && servingPercent == 100 && !weight.isSlow();
   }
 
   /**

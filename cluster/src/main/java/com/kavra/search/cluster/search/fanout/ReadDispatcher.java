@@ -103,10 +103,9 @@ public final class ReadDispatcher {
     execution.result.whenComplete(
         (_, failure) -> {
           activeReadCount.decrementAndGet();
-          execution.scope.releaseCredits(
-              /* wasRefused= */ failure != null
-                  && KavraException.unwrap(failure) instanceof KavraException error
-                  && error.getType() == ErrorType.BUSY);
+          if (failure == null) {
+            execution.scope.recordAnswer();
+          }
           execution.scope.releaseAllRequests();
         });
     watchdog.watchScope(execution.scope);
@@ -140,13 +139,29 @@ public final class ReadDispatcher {
 
   /** Returns whether a search of {@code indexId} could start. Otherwise the caller refuses it. */
   public boolean hasCredit(IndexId indexId) {
-    SearchCredit credit = getCredit(indexId);
-    return !credit.isLimited() || credit.hasCredit(getNowNanos());
+    return getCredit(indexId).hasCredit(getNowNanos());
   }
 
   /** Adjusts the credit for {@code indexId} to the replies to one query or frame. */
   public void recordRound(IndexId indexId, List<? extends NodeReply<?>> replies) {
-    getCredit(indexId).recordRound(replies, getNowNanos());
+    CachedPlan cached = plans.get(indexId);
+    if (cached != null) {
+      long roundNanos = 0;
+      for (NodeReply<?> reply : replies) {
+        roundNanos = Math.max(roundNanos, reply.roundTripNanos());
+      }
+      updateCredit(cached.plan(), roundNanos);
+    }
+  }
+
+  /** Adjusts the credit for the index of {@code plan} to the loads that its replicas report. */
+  void updateCredit(ReadPlan plan, long roundNanos) {
+    if (takesCredit(plan)) {
+      long nowNanos = getNowNanos();
+      getCredit(plan.index().id())
+          .updateRate(
+              roundNanos, () -> ReportedLoads.findHighestLoad(plan, selector, nowNanos), nowNanos);
+    }
   }
 
   SearchCredit getCredit(IndexId indexId) {

@@ -139,8 +139,8 @@ public final class ReadScope implements Executor {
   }
 
   /**
-   * Takes {@link SearchCredit} for the index of {@code plan} until the scope closes, or throws a
-   * 429. Must be called from a task, before the search is compiled. A search is admitted only once.
+   * Takes {@link SearchCredit} for the index of {@code plan}, or throws a 429. Must be called from
+   * a task, before the search is compiled. A search is admitted only once.
    */
   public void checkAdmission(ReadPlan plan) {
     checkOwnership();
@@ -153,14 +153,19 @@ public final class ReadScope implements Executor {
     }
     hasCredit = true;
     heldCredits.add(credit);
-    if (isClosed()) {
-      releaseCredits(/* wasRefused= */ false);
-    }
   }
 
-  void releaseCredits(boolean wasRefused) {
-    for (SearchCredit credit = heldCredits.poll(); credit != null; credit = heldCredits.poll()) {
-      credit.releaseCredit(wasRefused, deadlineNanos - timeout.toNanos(), dispatcher.getNowNanos());
+  /** Records that the search has been answered. */
+  void recordAnswer() {
+    heldCredits.forEach(SearchCredit::recordAnswer);
+  }
+
+  /** Throws a 429 while simple searches of an index of this one are refused (P4). */
+  public void checkExpensiveAdmission() {
+    if (heldCredits.stream().anyMatch(credit -> credit.isLimited(dispatcher.getNowNanos()))) {
+      markExpensive();
+      throw new KavraException(
+          ErrorType.BUSY, "simple searches leave the index no capacity for expensive ones");
     }
   }
 
@@ -404,7 +409,9 @@ public final class ReadScope implements Executor {
    */
   public void markExpensive() {
     expensive = true;
-    releaseCredits(/* wasRefused= */ false);
+    for (SearchCredit credit = heldCredits.poll(); credit != null; credit = heldCredits.poll()) {
+      credit.refundCredit();
+    }
   }
 
   /** Runs {@code action} when the scope closes, or now if it is closed. */

@@ -170,20 +170,6 @@ final class ReplicaSelector {
     return bestPeer;
   }
 
-  /** Returns whether every one of {@code replicas} that is in service sheds load, and one does. */
-  boolean areAllShedding(List<NodeId> replicas, long nowNanos) {
-    boolean isAnyShedding = false;
-    for (NodeId replica : replicas) {
-      PeerState peer = getPeer(replica, nowNanos);
-      if (peer.isShedding(nowNanos)) {
-        isAnyShedding = true;
-      } else if (getRegularWeight(peer) > 0) {
-        return false;
-      }
-    }
-    return isAnyShedding;
-  }
-
   PeerState getPeer(NodeId nodeId, long nowNanos) {
     PeerState peer = peers.get(nodeId);
     return peer != null ? peer : peers.computeIfAbsent(nodeId, id -> new PeerState(id, nowNanos));

@@ -1,275 +1,259 @@
 package com.kavra.search.cluster.search.fanout;
 
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.kavra.search.model.ShardId;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
- * How many searches of one index a coordinator may have in flight. A search that holds credit is
+ * The rate at which a coordinator admits the searches of one index. A search that holds credit is
  * queued by every shard, so a refusal wastes no work. See journal/credit.md. Thread-safe.
  *
- * <p>Credit is unlimited until all replicas of a shard report an overload. The limit then follows
- * the queue delays in the replies, and holds that of the slowest shard at a target. It is lifted
- * once all queues stay short, or after a second without a refusal.
+ * <p>Credit is unlimited until even the least loaded replica of some shard is overloaded. The rate
+ * then holds the standing delay of the busiest shard at a target, and is lifted after a second
+ * without a refusal. Only the workers' load lowers it, and never the latency of a reply.
  */
 final class SearchCredit {
   /** Below the delay at which a replica refuses the reads that hold no credit. */
-  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  private static final double TARGET_DELAY_SECONDS = WorkerLoad.TARGET_DELAY_NANOS / 1e9;
 
-  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
-  private static final long MAX_EXCESS_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long MAX_SUSPENSION_NANOS = Duration.ofMillis(250).toNanos();
+  /**
+   * Added to the target for each factor of e between the offered and the admitted rate, so that the
+   * admitted shares of all coordinators converge.
+   */
+  private static final double FAIRNESS_DELAY_SECONDS = 0.003;
+
+  private static final double MAX_TARGET_DELAY_SECONDS = 0.018;
+
+  /** Beyond this excess, the rate of answers is the capacity, and the replies are out of date. */
+  private static final double BACKLOG_SECONDS = 0.05;
+
+  /** The shortest time in which the rate corrects a queue. A slower feedback needs a longer one. */
+  private static final double MIN_RESPONSE_SECONDS = 0.1;
+
+  private static final double MAX_RESPONSE_SECONDS = 2;
+
+  /** The rate rises faster while the busiest shard's workers are busy for less than this share. */
+  private static final double FULL_BUSY_SHARE = 0.95;
+
+  private static final double MIN_BUSY_SHARE = 0.02;
+
+  /** The share of the rate that is admitted while a backlog drains. */
+  private static final double MIN_DRAIN_FACTOR = 0.1;
+
+  /** Searches a second. They bring the reports that end an overload. */
+  private static final double MIN_RATE = 1;
+
+  /** Of the offered rate. A higher overload is left to the shards' refusals. */
+  private static final double MIN_ADMITTED_SHARE = 0.025;
+
+  /** The unused credit that is kept, so that a pause of the coordinator loses none. */
+  private static final double BURST_SECONDS = 0.05;
+
+  /** Random arrivals rarely use up this much credit unless their rate is too high. */
+  private static final double MIN_BURST_COUNT = 16;
+
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
   private static final long LIMIT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The share of its error that one interval corrects. A reply shows the effect a round later. */
-  private static final double GAIN = 0.5;
-
-  /** Added in each interval, so that the limits of the coordinators converge. */
-  private static final double INCREMENT = 0.25;
-
-  /**
-   * With shorter queues the workers lack work, and the limit grows by {@link #IDLE_GROWTH_FACTOR}.
-   */
-  private static final long MAX_IDLE_DELAY_NANOS = TARGET_DELAY_NANOS / 8;
-
-  private static final double IDLE_GROWTH_FACTOR = 2;
-  private static final int MAX_IDLE_INTERVAL_COUNT = 4;
-  private static final double MAX_GROWTH_FACTOR = 1.25;
-
-  /** A limit under 1 is the share of the time in which one search may be in flight. */
-  private static final double MIN_LIMIT = 0.05;
-
-  /** A lower limit gives few rounds, so each that finds all shards idle doubles it. */
-  private static final double MAX_DOUBLED_LIMIT = 4;
-
-  /** Of fewer rounds, the slowest shard's shortest wait is mostly noise. */
-  private static final int MIN_ROUND_COUNT = 3;
-
-  /**
-   * The highest target, on a slow network or once no replica has reported an overload for {@link
-   * #OVERLOAD_MEMORY_NANOS}.
-   */
-  private static final long RELAXED_TARGET_DELAY_NANOS = Duration.ofMillis(25).toNanos();
-
-  private static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
-
-  /** After this long without such a report, the limit is lifted whatever the delays. */
-  private static final long MAX_UNCONFIRMED_NANOS = Duration.ofSeconds(15).toNanos();
-
-  private static final double MAX_PACING_NANOS = (double) Duration.ofSeconds(2).toNanos();
-  private static final double MAX_REFUSED_SHARE = 0.25;
-  private static final double OUTCOME_WEIGHT = 0.125;
-  private static final long PROMPT_ROUND_MEMORY_NANOS = Duration.ofMillis(500).toNanos();
-  private static final double UNLIMITED = Double.POSITIVE_INFINITY;
-
-  @GuardedBy("this")
-  private int inFlightCount;
+  private final EventRate offeredRate;
+  private final EventRate answeredRate;
 
   /** Written under the lock. */
-  private volatile double limit = UNLIMITED;
+  private volatile boolean isLimited;
+
+  /** Written under the lock. */
+  private volatile long lastUpdateNanos;
+
+  /** The estimate of this coordinator's part of the capacity, in searches a second. */
+  @GuardedBy("this")
+  private double capacity;
+
+  /** {@link #capacity}, corrected to drain or fill the queue. */
+  @GuardedBy("this")
+  private double admittedRate;
+
+  @GuardedBy("this")
+  private double tokenCount;
+
+  @GuardedBy("this")
+  private long lastRefillNanos;
 
   @GuardedBy("this")
   private long lastRefusalNanos;
 
-  @GuardedBy("this")
-  private long suspensionEndNanos;
-
-  @GuardedBy("this")
-  private int idleIntervalCount;
-
-  /** The recent share of the admitted searches that a shard has refused. */
-  @GuardedBy("this")
-  private double refusedShare;
-
-  @GuardedBy("this")
-  private long lastHalvingNanos;
-
-  /** When a round last waited for less than twice the target on every shard. */
-  private volatile long lastPromptRoundNanos;
-
-  private volatile long lastOverloadReportNanos;
-
-  @GuardedBy("this")
-  private Interval interval = new Interval(0);
-
   SearchCredit(long nowNanos) {
-    lastHalvingNanos = nowNanos - MAX_UNCONFIRMED_NANOS;
-    lastPromptRoundNanos = nowNanos - PROMPT_ROUND_MEMORY_NANOS;
-  }
-
-  /** Returns whether a search may start. If so, {@link #releaseCredit} must follow its end. */
-  synchronized boolean tryAcquireCredit(long nowNanos) {
-    if (!hasCredit(nowNanos)) {
-      return false;
-    }
-    inFlightCount++;
-    return true;
-  }
-
-  /**
-   * Ends a search that began at {@code startNanos}. Refusals by shards halve the limit, which also
-   * covers costly searches, and coordinators with too few searches to hear from every replica. They
-   * do not while cheaper searches are served promptly.
-   */
-  synchronized void releaseCredit(boolean wasRefused, long startNanos, long nowNanos) {
-    refusedShare += ((wasRefused ? 1 : 0) - refusedShare) * OUTCOME_WEIGHT;
-    if (wasRefused
-        && refusedShare > MAX_REFUSED_SHARE
-        && nowNanos - lastPromptRoundNanos >= PROMPT_ROUND_MEMORY_NANOS
-        && startNanos - lastHalvingNanos >= 0) {
-      recordOverload(nowNanos);
-      lastHalvingNanos = nowNanos;
-      limit = Math.max(MIN_LIMIT, Math.min(limit, inFlightCount) / 2);
-    }
-    inFlightCount--;
-    interval.endedCount++;
-    if (limit < 1) {
-      double idleFactor = 1 / limit - 1;
-      suspendCredit(
-          (long) Math.min((double) (nowNanos - startNanos) * idleFactor, MAX_PACING_NANOS),
-          nowNanos);
-    }
-  }
-
-  @GuardedBy("this")
-  private void suspendCredit(long durationNanos, long nowNanos) {
-    suspensionEndNanos = nowNanos + Math.max(durationNanos, suspensionEndNanos - nowNanos);
-  }
-
-  /** Records that one replica has reported an overload. */
-  void recordOverloadReport(long nowNanos) {
-    lastOverloadReportNanos = nowNanos;
+    lastUpdateNanos = nowNanos;
+    offeredRate = new EventRate(nowNanos);
+    answeredRate = new EventRate(nowNanos);
   }
 
   /** Returns whether a search could start now. Otherwise the caller must refuse it. */
-  synchronized boolean hasCredit(long nowNanos) {
-    if (isLimited()
-        && (nowNanos - lastRefusalNanos > LIMIT_LIFETIME_NANOS
-            || nowNanos - lastOverloadReportNanos > MAX_UNCONFIRMED_NANOS)) {
-      limit = UNLIMITED;
-    }
-    if (!isLimited() || (inFlightCount < limit && nowNanos - suspensionEndNanos >= 0)) {
-      return true;
-    }
-    lastRefusalNanos = nowNanos;
-    return false;
+  boolean hasCredit(long nowNanos) {
+    return !isLimited || takeTokens(0, nowNanos);
   }
 
-  boolean isLimited() {
-    return limit != UNLIMITED;
+  /** Returns whether a search may start. Otherwise the caller must refuse it. */
+  boolean tryAcquireCredit(long nowNanos) {
+    boolean isAdmitted = !isLimited || takeTokens(1, nowNanos);
+    if (isAdmitted) {
+      offeredRate.recordEvent();
+    }
+    return isAdmitted;
   }
 
-  /** Records that every replica of a shard is overloaded. */
-  synchronized void recordOverload(long nowNanos) {
-    recordOverloadReport(nowNanos);
-    if (!isLimited()) {
-      limit = Math.max(1, inFlightCount);
-      lastRefusalNanos = nowNanos;
-      suspensionEndNanos = nowNanos;
-      idleIntervalCount = 0;
-      interval = new Interval(nowNanos);
-    }
+  /** Takes back the credit of a search that does not use the queues of simple searches. */
+  synchronized void refundCredit() {
+    tokenCount++;
+  }
+
+  /** Records that the shards have run a search that held credit. */
+  void recordAnswer() {
+    answeredRate.recordEvent();
+  }
+
+  /** Returns whether searches have been refused within the last second. */
+  synchronized boolean isLimited(long nowNanos) {
+    isLimited = isLimited && nowNanos - lastRefusalNanos <= LIMIT_LIFETIME_NANOS;
+    return isLimited;
   }
 
   /**
-   * Records that a shard has failed a search, because of a queue of {@code queueDelayNanos}. Such a
-   * search returns its credit at once, so none is granted until most of that queue has drained.
+   * Adjusts the rate, unless that has just been done.
+   *
+   * @param roundNanos how long the newest reports took to arrive
+   * @param busiestShardLoad of the least loaded replica of each shard, the highest load
    */
-  synchronized void recordShardRefusal(long queueDelayNanos, long nowNanos) {
-    if (isLimited()) {
-      suspendCredit(Math.min(queueDelayNanos * 3 / 4, MAX_SUSPENSION_NANOS), nowNanos);
-    }
-  }
-
-  /** Adjusts the limit to the replies to one query or frame. */
-  void recordRound(List<? extends NodeReply<?>> replies, long nowNanos) {
-    if (Iterables.all(replies, reply -> reply.timing().queueNanos() < 2 * TARGET_DELAY_NANOS)) {
-      lastPromptRoundNanos = nowNanos;
-    }
-    if (!isLimited()) {
+  void updateRate(long roundNanos, Supplier<WorkerLoad> busiestShardLoad, long nowNanos) {
+    if (nowNanos - lastUpdateNanos < MIN_INTERVAL_NANOS) {
       return;
     }
+    WorkerLoad load = busiestShardLoad.get();
     synchronized (this) {
-      interval.addRound(replies);
-      if (limit < MAX_DOUBLED_LIMIT
-          && Iterables.all(replies, reply -> reply.timing().queueNanos() <= MAX_IDLE_DELAY_NANOS)) {
-        limit = IDLE_GROWTH_FACTOR * limit;
+      double intervalSeconds = (nowNanos - lastUpdateNanos) / 1e9;
+      lastUpdateNanos = nowNanos;
+      offeredRate.updateRate(nowNanos);
+      answeredRate.updateRate(nowNanos);
+      if (!isLimited && load.isOverloaded() && getDelaySeconds(load) > TARGET_DELAY_SECONDS) {
+        beginLimit(nowNanos);
       }
-      if (isLimited() && interval.isComplete(nowNanos)) {
-        limit = computeNextLimit(nowNanos);
-        interval = new Interval(nowNanos);
+      if (isLimited) {
+        refillTokens(nowNanos);
+        adjustRate(load, Math.max(0, roundNanos / 1e9 - getDelaySeconds(load)), intervalSeconds);
       }
     }
   }
 
-  /** By Little's law, the searches in flight are proportional to the time of their round. */
   @GuardedBy("this")
-  private double computeNextLimit(long nowNanos) {
-    long delayNanos = Collections.max(interval.minDelays.values());
-    boolean wasExhausted = lastRefusalNanos - interval.startNanos >= 0;
-    boolean isIdle = delayNanos <= MAX_IDLE_DELAY_NANOS;
-    idleIntervalCount = isIdle && !wasExhausted ? idleIntervalCount + 1 : 0;
-    if (isIdle) {
-      return idleIntervalCount > MAX_IDLE_INTERVAL_COUNT ? UNLIMITED : limit * IDLE_GROWTH_FACTOR;
-    }
-    long excessNanos =
-        delayNanos
-            - (nowNanos - lastOverloadReportNanos < OVERLOAD_MEMORY_NANOS
-                ? Math.clamp(
-                    (interval.minRoundNanos - delayNanos) / 2,
-                    TARGET_DELAY_NANOS,
-                    RELAXED_TARGET_DELAY_NANOS)
-                : RELAXED_TARGET_DELAY_NANOS);
-    double increment = Math.min(INCREMENT, limit / 8);
-    double error = (double) excessNanos / (double) Math.max(1, interval.minRoundNanos);
-    if (excessNanos > 0) {
-      double nextLimit = limit * (1 - GAIN * Math.min(1, error)) + increment;
-      if (excessNanos > MAX_EXCESS_NANOS) {
-        // The replies of a backlog repeat one error for long, so they must not compound.
-        double endedPerNano = interval.endedCount / (double) (nowNanos - interval.startNanos);
-        nextLimit = Math.min(limit, endedPerNano * (double) (interval.minRoundNanos - excessNanos));
-      }
-      return Math.max(MIN_LIMIT, nextLimit);
-    }
-
-    return wasExhausted ? limit * Math.min(MAX_GROWTH_FACTOR, 1 - GAIN * error) + increment : limit;
+  private void beginLimit(long nowNanos) {
+    isLimited = true;
+    capacity = Math.max(MIN_RATE, answeredRate.getPerSecond());
+    tokenCount = 1;
+    lastRefillNanos = nowNanos;
+    lastRefusalNanos = nowNanos;
   }
 
-  /** The rounds between two adjustments. Minimums ignore a stall, and searches of a high cost. */
-  private static final class Interval {
-    private final long startNanos;
-    private final Map<ShardId, Long> minDelays = new HashMap<>();
-    private long minRoundNanos = Long.MAX_VALUE;
-    private int endedCount;
-    private int roundCount;
+  /** A proportional and integral controller, whose gains follow the delay of its feedback. */
+  @GuardedBy("this")
+  private void adjustRate(WorkerLoad load, double roundSeconds, double intervalSeconds) {
+    double responseSeconds =
+        Math.clamp(2 * (roundSeconds + 1 / capacity), MIN_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
+    double excessSeconds = getDelaySeconds(load) - computeTargetSeconds();
+    double stepShare = Math.min(1, intervalSeconds / responseSeconds);
+    if (excessSeconds > BACKLOG_SECONDS) {
+      capacity += (answeredRate.getPerSecond() - capacity) * stepShare;
+    } else {
+      double busyShare =
+          excessSeconds > 0
+              ? 1
+              : Math.clamp(load.busyPercent() / 100.0 / FULL_BUSY_SHARE, MIN_BUSY_SHARE, 1);
+      capacity *=
+          StrictMath.exp(
+              -stepShare * (excessSeconds / responseSeconds / 2 + StrictMath.log(busyShare)));
+    }
+    double minRate = Math.max(MIN_RATE, MIN_ADMITTED_SHARE * offeredRate.getPerSecond());
+    capacity = Math.max(minRate, capacity);
+    admittedRate =
+        Math.max(
+            minRate, capacity * Math.max(MIN_DRAIN_FACTOR, 1 - excessSeconds / responseSeconds));
+  }
 
-    Interval(long startNanos) {
-      this.startNanos = startNanos;
+  @GuardedBy("this")
+  private double computeTargetSeconds() {
+    double excessFactor = Math.max(1, offeredRate.getPerSecond() / capacity);
+    return Math.min(
+        MAX_TARGET_DELAY_SECONDS,
+        TARGET_DELAY_SECONDS + FAIRNESS_DELAY_SECONDS * StrictMath.log(excessFactor));
+  }
+
+  private synchronized boolean takeTokens(int takenCount, long nowNanos) {
+    if (!isLimited(nowNanos)) {
+      return true;
+    }
+    refillTokens(nowNanos);
+    if (tokenCount < 1) {
+      lastRefusalNanos = nowNanos;
+      offeredRate.recordEvent();
+      return false;
+    }
+    tokenCount -= takenCount;
+    return true;
+  }
+
+  @GuardedBy("this")
+  private void refillTokens(long nowNanos) {
+    // The caller may have read the clock before the last refill.
+    long elapsedNanos = Math.max(0, nowNanos - lastRefillNanos);
+    lastRefillNanos += elapsedNanos;
+    tokenCount =
+        Math.min(
+            Math.max(MIN_BURST_COUNT, admittedRate * BURST_SECONDS),
+            tokenCount + admittedRate * elapsedNanos / 1e9);
+  }
+
+  private static double getDelaySeconds(WorkerLoad load) {
+    return load.standingDelayNanos() / 1e9;
+  }
+
+  /** Counts events on any thread. Its other methods need the lock of the credit. */
+  private static final class EventRate {
+    private static final double MEMORY_SECONDS = 0.1;
+
+    /** A rate from fewer events would be mostly noise, so they are remembered for longer. */
+    private static final double MIN_EVENT_COUNT = 8;
+
+    private static final double MAX_MEMORY_SECONDS = 2;
+
+    private final LongAdder newCount = new LongAdder();
+    private long lastUpdateNanos;
+    private double weightedCount;
+    private double weightedSeconds;
+
+    EventRate(long nowNanos) {
+      lastUpdateNanos = nowNanos;
     }
 
-    void addRound(List<? extends NodeReply<?>> replies) {
-      roundCount++;
-      long roundNanos = 0;
-      for (NodeReply<?> reply : replies) {
-        roundNanos = Math.max(roundNanos, reply.roundTripNanos());
-        for (ReadPlan.Route route : reply.routes()) {
-          minDelays.merge(route.target().shardId(), reply.timing().queueNanos(), Math::min);
-        }
-      }
-      minRoundNanos = Math.min(minRoundNanos, roundNanos);
+    void recordEvent() {
+      newCount.increment();
     }
 
-    boolean isComplete(long nowNanos) {
-      return roundCount >= MIN_ROUND_COUNT
-          && !minDelays.isEmpty()
-          && nowNanos - startNanos
-              >= Math.clamp(minRoundNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    void updateRate(long nowNanos) {
+      double seconds = Math.max(0, nowNanos - lastUpdateNanos) / 1e9;
+      lastUpdateNanos = nowNanos;
+      double memorySeconds =
+          Math.clamp(
+              MIN_EVENT_COUNT / Math.max(MIN_RATE, getPerSecond()),
+              MEMORY_SECONDS,
+              MAX_MEMORY_SECONDS);
+      double retainedShare = StrictMath.exp(-seconds / memorySeconds);
+      weightedCount = weightedCount * retainedShare + (double) newCount.sumThenReset();
+      // A longer gap is idle time, which says nothing about the rate.
+      weightedSeconds = weightedSeconds * retainedShare + Math.min(seconds, MAX_MEMORY_SECONDS);
+    }
+
+    double getPerSecond() {
+      return weightedSeconds == 0 ? 0 : weightedCount / weightedSeconds;
     }
   }
 }

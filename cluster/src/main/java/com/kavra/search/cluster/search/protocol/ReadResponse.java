@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.protocol;
 
 import com.kavra.search.model.codec.Codec;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One node's answer to a {@link ReadRequest}.
  *
  * @param queueDelayNanos how long a new simple search would wait on the node
+ * @param load null below feature version 6, and may be if the node has not answered
  * @param servingPercent the percentage of its usual reads that the node asks for
  * @param pinned whether the node keeps the snapshots until the read is released
  * @param covers one for each target of the request; empty unless the node has answered
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ReadResponse<R>(
     Status status,
     long queueDelayNanos,
+    @Nullable WorkerLoad load,
     int servingPercent,
     ReadTiming timing,
     boolean pinned,
@@ -23,6 +26,19 @@ public record ReadResponse<R>(
     @Nullable R body) {
 
   private static final Status[] STATUSES = Status.values();
+
+  /** Set in the encoded status if a load follows it. */
+  private static final int LOAD_FLAG = 0x40;
+
+  private static final Codec<WorkerLoad> LOAD_CODEC =
+      Codec.of(
+          (writer, load) ->
+              writer
+                  .writeVarInt(load.busyPercent())
+                  .writeVarLong(load.standingDelayNanos())
+                  .writeBoolean(load.isOverloaded()),
+          reader ->
+              new WorkerLoad(reader.readVarInt(), reader.readVarLong(), reader.readBoolean()));
 
   /** Whether the node looked at the request's targets. */
   public enum Status {
@@ -35,12 +51,7 @@ public record ReadResponse<R>(
     OVERLOADED,
 
     /** A shard has a newer schema than the request, so names and fields must be resolved again. */
-    STALE_SCHEMA,
-    /**
-     * Like {@link #ANSWERED}, from a node that would have refused a read without credit. Needs
-     * feature version 6.
-     */
-    ANSWERED_IN_OVERLOAD
+    STALE_SCHEMA
   }
 
   /** Returns whether the node read every requested partition, and none needs a follow-up. */
@@ -54,30 +65,36 @@ public record ReadResponse<R>(
   }
 
   public boolean isAnswered() {
-    return status == Status.ANSWERED || status == Status.ANSWERED_IN_OVERLOAD;
+    return status == Status.ANSWERED;
   }
 
   static <R> Codec<ReadResponse<R>> createCodec(Codec<R> bodyCodec) {
     return Codec.of(
         (writer, response) -> {
-          writer
-              .writeEnum(response.status)
-              .writeVarLong(response.queueDelayNanos)
-              .writeVarInt(response.servingPercent);
+          WorkerLoad load = response.load;
+          writer.writeVarInt(response.status.ordinal() | (load == null ? 0 : LOAD_FLAG));
+          if (load != null) {
+            LOAD_CODEC.write(writer, load);
+          }
+          writer.writeVarLong(response.queueDelayNanos).writeVarInt(response.servingPercent);
           ReadTiming.CODEC.write(writer, response.timing);
           writer
               .writeBoolean(response.pinned)
               .writeList(response.covers, PartitionCoverage.CODEC::write)
               .writeNullable(response.body, bodyCodec::write);
         },
-        reader ->
-            new ReadResponse<>(
-                reader.readEnum(STATUSES),
-                reader.readVarLong(),
-                reader.readVarInt(),
-                ReadTiming.CODEC.read(reader),
-                reader.readBoolean(),
-                reader.readList(PartitionCoverage.CODEC::read),
-                reader.readNullable(bodyCodec::read)));
+        reader -> {
+          int flaggedStatus = reader.readVarInt();
+          WorkerLoad load = (flaggedStatus & LOAD_FLAG) == 0 ? null : LOAD_CODEC.read(reader);
+          return new ReadResponse<>(
+              STATUSES[flaggedStatus & ~LOAD_FLAG],
+              reader.readVarLong(),
+              load,
+              reader.readVarInt(),
+              ReadTiming.CODEC.read(reader),
+              reader.readBoolean(),
+              reader.readList(PartitionCoverage.CODEC::read),
+              reader.readNullable(bodyCodec::read));
+        });
   }
 }

@@ -403,6 +403,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     }
     trace.enterPhase(Phase.ADMISSION);
     searchClass = SearchClass.EXPENSIVE;
+    scope.checkExpensiveAdmission();
     scope.markExpensive();
     CompletableFuture<Void> ticket = service.getAdmission().acquireTicket();
     scope.runOnClose(() -> service.getAdmission().releaseTicket(ticket));

@@ -134,10 +134,11 @@ public final class QueryService {
             && ReadDispatcher.takesCredit(dispatcher.getPlan(map, indices.getFirst()));
     // In a large cluster other nodes do nearly all of a search, whatever its indices.
     boolean toleratesQueue =
-        takesCredit
-            || map.getNodes().size() >= TYPICAL_COPY_COUNT * ReadMessages.MIN_WIDE_READ_SHARD_COUNT;
-    if (server.shouldReject(toleratesQueue)
-        || (takesCredit && !dispatcher.hasCredit(indices.getFirst().id()))) {
+        map.getNodes().size() >= TYPICAL_COPY_COUNT * ReadMessages.MIN_WIDE_READ_SHARD_COUNT;
+    // With credit, this node's own queue is no reason to refuse, since its peers may be idle.
+    if (takesCredit
+        ? !dispatcher.hasCredit(indices.getFirst().id())
+        : server.shouldReject(toleratesQueue)) {
       simpleMetrics.rejectedSearches().increment();
       throw new KavraException(ErrorType.BUSY, "the node has more searches than it can serve");
     }

@@ -23,6 +23,7 @@ import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.replication.ReadBarrierException;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.util.ArrayList;
@@ -453,17 +454,21 @@ public final class ReadServer {
     if (pin != null) {
       read.setExpiryNanos(nowNanos + pin.lease().toNanos());
     }
-    boolean reportsOverload =
-        scheduler.isSheddingLoad()
-            && mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V6);
     return new ReadResponse<>(
-        reportsOverload ? Status.ANSWERED_IN_OVERLOAD : Status.ANSWERED,
+        Status.ANSWERED,
         scheduler.estimateQueueDelayNanos(),
+        findLoad(),
         servingPercent,
         read.computeTiming(nowNanos),
         pin != null,
         covers,
         body);
+  }
+
+  private @Nullable WorkerLoad findLoad() {
+    return mapSource.getMap().getFeatureVersion().isAtLeast(FeatureVersion.V6)
+        ? scheduler.getWorkerLoad()
+        : null;
   }
 
   private <R> ReadResponse<R> createRefusal(boolean hasCredit) {
@@ -472,6 +477,7 @@ public final class ReadServer {
         : new ReadResponse<>(
             Status.OVERLOADED,
             /* queueDelayNanos= */ 0,
+            findLoad(),
             servingPercent,
             ReadTiming.NONE,
             false,
@@ -483,6 +489,7 @@ public final class ReadServer {
     return new ReadResponse<>(
         status,
         scheduler.estimateQueueDelayNanos(),
+        /* load= */ null,
         servingPercent,
         ReadTiming.NONE,
         false,

@@ -25,6 +25,8 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.TimeSlice;
 import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.scheduler.overload.LoadShedder;
+import com.kavra.search.scheduler.overload.WorkerLoad;
+import com.kavra.search.scheduler.overload.WorkerLoadMeter;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
@@ -65,12 +67,16 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   final ReadServer server;
   ClusterMap map;
   Duration barrierDelay = Duration.ofMillis(1);
+
+  /** No barrier passes before this time. */
+  long barrierStallEndNanos;
+
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
   boolean refusesOneCost;
   boolean completesTasksAtOnce;
 
-  /** Whether a measured queue is that of a costly level, which refuses and reports no overload. */
+  /** Whether a measured queue is that of a costly level, which is not checked on the HTTP head. */
   boolean hasOnlyCostlyTasks;
 
   /** Whether slices run one after another, so that tasks queue. */
@@ -95,7 +101,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   private final ReadCluster cluster;
   private final SerialExecutor executor;
   private final Queue<SearchTask> queuedTasks = new ArrayDeque<>();
+  private final Queue<Long> submissionTimes = new ArrayDeque<>();
   private LoadShedder loadShedder;
+  private WorkerLoadMeter loadMeter;
 
   /** What a read saw of one partition. */
   record Finding(PartitionId partition, long writeCount) {}
@@ -188,7 +196,8 @@ final class ReadNode implements ClusterMapSource, Scheduler {
       public CompletableFuture<Void> awaitReadBarrier() {
         barrierCount++;
         CompletableFuture<Void> barrier = new CompletableFuture<>();
-        executor.schedule(barrierDelay, () -> barrier.complete(null));
+        long stallNanos = Math.max(0, barrierStallEndNanos - cluster.simulator.getNowNanos());
+        executor.schedule(barrierDelay.plusNanos(stallNanos), () -> barrier.complete(null));
         return barrier;
       }
 
@@ -211,20 +220,33 @@ final class ReadNode implements ClusterMapSource, Scheduler {
       return;
     }
     queuedTasks.add(task);
+    submissionTimes.add(executor.getMonotonicNanos());
     if (queuedTasks.size() == 1) {
-      executor.schedule(sliceDelay, this::runQueuedSlice);
+      startQueuedSlice();
     }
   }
 
+  private void startQueuedSlice() {
+    if (loadMeter != null) {
+      loadMeter.recordWait(executor.getMonotonicNanos() - submissionTimes.element());
+    }
+    executor.schedule(sliceDelay, this::runQueuedSlice);
+  }
+
   private void runQueuedSlice() {
+    if (loadMeter != null) {
+      loadMeter.recordStep(sliceDelay.toNanos());
+    }
     runSlice(queuedTasks.element());
     queuedTasks.remove();
+    submissionTimes.remove();
     while (!queuedTasks.isEmpty() && queuedTasks.element().isCancelled()) {
       queuedTasks.element().abort(new CancellationException());
       queuedTasks.remove();
+      submissionTimes.remove();
     }
     if (!queuedTasks.isEmpty()) {
-      executor.schedule(sliceDelay, this::runQueuedSlice);
+      startQueuedSlice();
     }
   }
 
@@ -255,6 +277,19 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   void measureQueue() {
     hasOneWorker = true;
     loadShedder = new LoadShedder(Duration.ofMillis(20), executor.getMonotonicNanos());
+    loadMeter =
+        new WorkerLoadMeter(
+            /* workerCount= */ 1,
+            () -> loadShedder.isShedding(executor.getMonotonicNanos()),
+            executor.getMonotonicNanos());
+  }
+
+  @Override
+  public WorkerLoad getWorkerLoad() {
+    if (loadMeter != null) {
+      return loadMeter.getLoad(executor.getMonotonicNanos());
+    }
+    return overloaded ? new WorkerLoad(100, overloadDelay.toNanos(), true) : WorkerLoad.IDLE;
   }
 
   @Override
@@ -283,7 +318,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public boolean isCostlyBacklog(int shape) {
-    return hasOnlyCostlyTasks || (!overloaded && loadShedder == null);
+    return !overloaded && loadShedder == null;
   }
 
   @Override

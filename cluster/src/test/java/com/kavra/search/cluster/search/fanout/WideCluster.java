@@ -100,6 +100,19 @@ final class WideCluster {
   }
 
   /**
+   * Stalls the barriers of a random shard for {@code stall}, after {@code meanInterval} on average.
+   * Its workers are idle meanwhile, and then get all waiting frames at once.
+   */
+  void stallBarriersAtRandom(Duration stall, Duration meanInterval) {
+    int firstIndex = 3 * cluster.simulator.getRandom().nextInt(shardCount);
+    long endNanos = cluster.simulator.getNowNanos() + stall.toNanos();
+    nodes.subList(firstIndex, firstIndex + 3).forEach(node -> node.barrierStallEndNanos = endNanos);
+    cluster.simulator.schedule(
+        drawInterval((double) meanInterval.toNanos()),
+        () -> stallBarriersAtRandom(stall, meanInterval));
+  }
+
+  /**
    * Offers {@code load} times what healthy nodes can serve for {@code duration}, and continues
    * until those searches have ended.
    */

@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Credit, routing and hedging under open-loop load, in simulated time. */
 final class WideClusterTest {
@@ -25,7 +24,7 @@ final class WideClusterTest {
     var _ = wide.offerLoad(0.6, Duration.ofMillis(200));
     Period recovery = wide.offerLoad(0.6, PERIOD);
 
-    assertThat(overload.answeredLoad()).isGreaterThan(load < 10 ? 0.95 : 0.9);
+    assertThat(overload.answeredLoad()).isGreaterThan(0.95);
     assertThat(overload.wastedShare()).isLessThan(0.02);
     assertThat(overload.p99Millis()).isLessThan(100);
     assertThat(recovery.failedShare()).isLessThan(0.001);
@@ -48,20 +47,48 @@ final class WideClusterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void manyCoordinatorsWithFewSearchesKeepTheGoodput(boolean areSearchesCostly) {
-    Period period = overloadManyCoordinators(areSearchesCostly);
+    WideCluster wide = new WideCluster(20, Duration.ofMillis(4));
+    wide.nodes.forEach(node -> node.hasOnlyCostlyTasks = areSearchesCostly);
 
-    assertThat(period.answeredLoad()).isGreaterThan(0.6);
+    var _ = wide.offerLoad(3, Duration.ofSeconds(4));
+    Period period = wide.offerLoad(3, Duration.ofSeconds(3));
+
+    assertThat(period.answeredLoad()).isGreaterThan(0.9);
     assertThat(period.wastedShare()).isLessThan(0.02);
     assertThat(period.p99Millis()).isLessThan(100);
   }
 
+  /** With tasks this long, even a constant rate of 92% of the capacity has a p99 over 160 ms. */
   @Test
-  @ExpectedToFail(
-      value = "the coordinators admit only about two thirds of the capacity",
-      withExceptions = AssertionError.class)
-  void manyCoordinatorsWithFewSearchesAnswerNinetyPercentOfTheCapacity() {
-    assertThat(overloadManyCoordinators(/* areSearchesCostly= */ false).answeredLoad())
-        .isGreaterThan(0.9);
+  void manyCoordinatorsWithLongTasksAnswerNinetyPercentOfTheCapacity() {
+    WideCluster wide = new WideCluster(20, Duration.ofMillis(12));
+
+    var _ = wide.offerLoad(3, Duration.ofSeconds(8));
+    Period period = wide.offerLoad(3, Duration.ofSeconds(8));
+
+    assertThat(period.answeredLoad()).isGreaterThan(0.9);
+    assertThat(period.wastedShare()).isLessThan(0.02);
+    assertThat(period.p99Millis()).isLessThan(200);
+  }
+
+  @Test
+  void lateMessagesAndStalledBarriersDoNotProlongAnOverload() {
+    WideCluster wide = startClusterOnSlowNetwork();
+
+    var _ = wide.offerLoad(1.5, Duration.ofSeconds(1));
+    var _ = wide.offerLoad(0.8, Duration.ofSeconds(1));
+
+    assertThat(wide.offerLoad(0.8, PERIOD).failedShare()).isZero();
+  }
+
+  @Test
+  void coldReplicaOfEachShardCausesNoRefusal() {
+    WideCluster wide = startClusterOnSlowNetwork();
+    for (int i = 0; i < wide.nodes.size(); i += 3) {
+      wide.nodes.get(i).sliceDelay = Duration.ofMillis(8);
+    }
+
+    assertThat(wide.offerLoad(0.55, Duration.ofSeconds(4)).failedShare()).isZero();
   }
 
   @Test
@@ -108,11 +135,15 @@ final class WideClusterTest {
     assertThat(period.wastedShare()).isLessThan(0.02);
   }
 
-  private static Period overloadManyCoordinators(boolean areSearchesCostly) {
-    WideCluster wide = new WideCluster(20, Duration.ofMillis(12));
-    wide.nodes.forEach(node -> node.hasOnlyCostlyTasks = areSearchesCostly);
-    var _ = wide.offerLoad(3, Duration.ofSeconds(8));
-    return wide.offerLoad(3, Duration.ofSeconds(8));
+  private static WideCluster startClusterOnSlowNetwork() {
+    WideCluster wide = new WideCluster(13, Duration.ofMillis(1));
+    wide.cluster.network.setMaxDelay(Duration.ofMillis(12));
+    wide.cluster.network.setMinDelay(Duration.ofMillis(4));
+    wide.cluster.network.setLateMessages(0.01, Duration.ofMillis(40));
+    wide.nodes.forEach(node -> node.barrierDelay = Duration.ofMillis(8));
+    wide.stallBarriersAtRandom(Duration.ofMillis(40), Duration.ofMillis(150));
+    var _ = wide.offerLoad(0.5, Duration.ofSeconds(1));
+    return wide;
   }
 
   private static WideCluster startCluster() {
