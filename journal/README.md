@@ -64,6 +64,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [A table of live term counts on each replica](live-counts.md)
 - [Guessing the statistics of a search](guessed-statistics.md)
 - [Frames: a search as one batched round](frames.md)
+- [Forwarding searches to a few coordinators](forwarding.md)
 - [Routing by measured speed](replica-weights.md)
 - [Fan-out and exact cover](fan-out.md)
 - [Three round trips for a two-wave search](round-trips.md)

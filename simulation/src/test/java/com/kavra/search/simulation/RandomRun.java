@@ -100,7 +100,9 @@ public final class RandomRun {
         .withController(ControllerSettings.DEFAULT.withDelays(repairDelay, Duration.ofSeconds(1)))
         .withShard(
             comparesOften ? drawnShard.withComparisonInterval(Duration.ofSeconds(1)) : drawnShard)
-        .withWaves(random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)
+        .withWaves(
+            (random.nextBoolean() ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)
+                .withForcedForwarding(seed % 3 == 1))
         // Only a cluster that is not finalized searches in two waves.
         .withFeatureVersion(seed % 5 == 4 ? FeatureVersion.V5 : FeatureVersion.LATEST);
   }

@@ -168,6 +168,8 @@ final class InboundConnection extends FrameDecoder {
     } else if (!startRequest(sender, requestId, entry, reader)
         && entry.type().lane() == Lane.INTERACTIVE) {
       getEventLoop().recordSubRequest();
+      // The responses to requests that arrived together would otherwise be split over two writes.
+      sendQueue.deferUntilNextPoll();
     }
   }
 

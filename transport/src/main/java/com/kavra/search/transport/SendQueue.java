@@ -70,6 +70,13 @@ final class SendQueue<T extends SendQueue.Item> {
     }
   }
 
+  /**
+   * Lets all frames that are offered before the loop's next poll share a write. Called on the loop.
+   */
+  void deferUntilNextPoll() {
+    lastDrainPollCount = eventLoop.getPollCount();
+  }
+
   void discard(T item) {
     account.releaseBytes(getCharge(item));
   }

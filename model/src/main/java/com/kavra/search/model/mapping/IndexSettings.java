@@ -56,6 +56,11 @@ public record IndexSettings(
           "index\\.(number_of_(replicas|shards)|max_voters|partition_max_(docs|bytes)"
               + "|knn\\.training_threshold)");
 
+  /** The settings that change how searches travel, and no result. They need feature version 6. */
+  private static final Pattern SEARCH_ROUTING_KEY =
+      Pattern.compile(
+          "index\\.search\\.(coordinator_count|frame_interval_millis|max_prefetch_mb_per_second)");
+
   public static final String WRITE_BLOCK_KEY = "index.blocks.write";
 
   /** How long a delete with an external version keeps that version, from feature version 6. */
@@ -206,7 +211,9 @@ public record IndexSettings(
   /** Throws a 400 for a setting that {@code version} lacks. */
   public void checkSupportedBy(FeatureVersion version) {
     for (String key : Iterables.concat(values.keySet(), resetKeys)) {
-      if (key.startsWith("index.knn") || key.equals(DEFAULT_PIPELINE_KEY)) {
+      if (key.startsWith("index.knn")
+          || key.equals(DEFAULT_PIPELINE_KEY)
+          || SEARCH_ROUTING_KEY.matcher(key).matches()) {
         version.checkSupports(FeatureVersion.V6, "setting [" + key + "]");
       }
     }
@@ -233,6 +240,7 @@ public record IndexSettings(
                 Objects.equals(values.get(key), other.values.get(key))
                     || key.equals(DELETE_RETENTION_KEY)
                     || INEFFECTIVE_KEY.matcher(key).matches()
+                    || SEARCH_ROUTING_KEY.matcher(key).matches()
                     || PLACEMENT_KEY.matcher(key).matches());
   }
 

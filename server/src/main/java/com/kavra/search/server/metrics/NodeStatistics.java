@@ -62,6 +62,10 @@ record NodeStatistics(
           long followUps,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
           long deferredItems,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long forwardedSearches,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long returnedSearches,
       int openSubRequests,
       long exactStatisticsRounds,
       long statisticsVersions,

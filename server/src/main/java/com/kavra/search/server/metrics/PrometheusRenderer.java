@@ -185,6 +185,14 @@ final class PrometheusRenderer {
         .addCounter("frames", "Fan-outs that several searches shared", reads -> reads.frames())
         .addCounter("frame_items", "Searches sent in frames", reads -> reads.frameItems())
         .addCounter(
+            "forwarded_searches",
+            "Searches passed to another coordinator",
+            reads -> reads.forwardedSearches())
+        .addCounter(
+            "returned_searches",
+            "Forwarded searches that this node then coordinated itself",
+            reads -> reads.returnedSearches())
+        .addCounter(
             "follow_ups",
             "Messages to the snapshots of an earlier reply",
             reads -> reads.followUps())

@@ -132,6 +132,8 @@ public record StatisticsCollector(
         fanOut.frameItems().sum(),
         fanOut.followUps().sum(),
         fanOut.deferredItems().sum(),
+        fanOut.forwardedSearches().sum(),
+        fanOut.returnedSearches().sum(),
         searches.getOpenReadCount(),
         searches.getStatistics().getExactRoundCount(),
         /* statisticsVersions= */ 0,

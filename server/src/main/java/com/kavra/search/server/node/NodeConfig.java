@@ -111,6 +111,7 @@ public record NodeConfig(
             WriteSettings.createForNode(
                 Runtime.getRuntime().maxMemory(), Runtime.getRuntime().availableProcessors()),
             (reader.getBoolean("search.force_waves") ? WaveSettings.ALWAYS : WaveSettings.DEFAULT)
+                .withForcedForwarding(reader.getBoolean("search.force_forwarding"))
                 .withMaxFrameDelay(
                     reader.getDuration(
                         "search.max_batching_delay", WaveSettings.DEFAULT.maxFrameDelay())));

@@ -229,6 +229,18 @@ final class FrameScenarioTest {
         3,
         SimulationSettings.DEFAULT.withWaves(
             seed % 2 == 0 ? WaveSettings.ALWAYS : WaveSettings.DEFAULT));
+    runBurstsUnderFaults(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void forwardedSearchesKeepTheInvariantsUnderFaults(long seed) {
+    startCluster(seed, 6, 3, SimulationSettings.DEFAULT.withWaves(WaveSettings.ALWAYS_FORWARDED));
+    runBurstsUnderFaults(seed);
+    assertThat(sentTypeNames).contains("search.forward", "search.fetch");
+  }
+
+  private void runBurstsUnderFaults(long seed) {
     FaultInjector faults = new FaultInjector(cluster);
     RandomOperator operator = new RandomOperator(cluster);
     workload.start(Duration.ofMillis(30));

@@ -36,7 +36,10 @@ public final class ProxiedCluster implements AutoCloseable {
 
   /** With these, every second node treats a small index as it would a large one. */
   private static final List<String> LARGE_INDEX_PROPERTIES =
-      List.of("search.force_waves=true", "indexing.min_clustered_documents=1000");
+      List.of(
+          "search.force_waves=true",
+          "search.force_forwarding=true",
+          "indexing.min_clustered_documents=1000");
 
   private final List<LocalNode> nodes;
   private final int dedicatedNodeCount;

@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
  * @param frameItems the searches in those frames
  * @param followUps messages to the snapshots of an earlier reply, such as fetches
  * @param deferredItems the follow-ups that ask for an item which the reply to its frame lacked
+ * @param forwardedSearches those that this node has passed to another coordinator
+ * @param returnedSearches those of them that it then had to coordinate itself
  */
 public record FanOutMetrics(
     LongAdder subRequests,
@@ -21,9 +23,13 @@ public record FanOutMetrics(
     LongAdder frames,
     LongAdder frameItems,
     LongAdder followUps,
-    LongAdder deferredItems) {
+    LongAdder deferredItems,
+    LongAdder forwardedSearches,
+    LongAdder returnedSearches) {
   FanOutMetrics() {
     this(
+        new LongAdder(),
+        new LongAdder(),
         new LongAdder(),
         new LongAdder(),
         new LongAdder(),

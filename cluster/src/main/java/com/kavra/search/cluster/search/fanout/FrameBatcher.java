@@ -9,6 +9,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.mapping.IndexSetting;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Gathers the concurrent reads of each index into {@link Frame}s. Thread-safe.
@@ -31,6 +33,15 @@ public final class FrameBatcher<Q, R> {
    * A frame costs a message for each shard, so those of a busy index are at least this far apart.
    */
   private static final long MIN_TICK_NANOS_PER_SHARD = 300_000;
+
+  /**
+   * For the coordinator of forwarded searches, divided by the nodes for each coordinator. That is
+   * down to half of {@link #MIN_TICK_NANOS_PER_SHARD}.
+   */
+  private static final long SHARED_TICK_NANOS_PER_SHARD = 1_250_000;
+
+  /** A follow-up waits this much longer than a tick for the next frame, whose timer may be late. */
+  private static final long TICK_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
 
   /** The tick while rounds are fast, unless the index has more than 26 shards. */
   private static final long USUAL_TICK_NANOS = Duration.ofMillis(8).toNanos();
@@ -102,6 +113,12 @@ public final class FrameBatcher<Q, R> {
     return Math.min(maxDelay.toNanos(), MIN_TICK_NANOS_PER_SHARD * shardCount);
   }
 
+  /** Returns the time after a frame of {@code indexId} by which a busy index has sent the next. */
+  public long computeFrameIntervalNanos(IndexId indexId) {
+    IndexQueue queue = queues.get(indexId);
+    return queue == null ? 0 : queue.lastTickNanos + TICK_MARGIN_NANOS;
+  }
+
   /** Forgets the indices that have been deleted. */
   public void retainIndices(ClusterMap map) {
     queues.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
@@ -147,6 +164,12 @@ public final class FrameBatcher<Q, R> {
     @GuardedBy("this")
     private long roundNanos = USUAL_TICK_NANOS * TICKS_PER_SLOW_ROUND;
 
+    /** The tick that the settings of {@link #plan} prescribe, or 0. */
+    @GuardedBy("this")
+    private long fixedTickNanos;
+
+    private volatile long lastTickNanos;
+
     @SuppressWarnings({"NullAway.Init"}) // The plan is set with the first member.
     IndexQueue() {}
 
@@ -159,12 +182,20 @@ public final class FrameBatcher<Q, R> {
         if (!members.isEmpty() && plan != memberPlan) {
           previousBatch = sealBatch(nowNanos);
         }
+        if (plan != memberPlan) {
+          fixedTickNanos =
+              TimeUnit.MILLISECONDS.toNanos(
+                  memberPlan
+                      .index()
+                      .settings()
+                      .getValue(IndexSetting.SEARCH_FRAME_INTERVAL_MILLIS));
+        }
         plan = memberPlan;
         members.add(member);
         long remainingNanos =
             forcesFrames
                 ? FORCED_TICK_NANOS
-                : isLastInFlight ? lastSendNanos + computeTickNanos() - nowNanos : 0;
+                : isLastInFlight ? lastSendNanos + computeTickNanos(nowNanos) - nowNanos : 0;
         if (remainingNanos <= 0 || members.size() == Frame.MAX_ITEM_COUNT) {
           action = sealBatch(nowNanos);
         } else if (members.size() == 1) {
@@ -176,11 +207,32 @@ public final class FrameBatcher<Q, R> {
     }
 
     @GuardedBy("this")
-    private long computeTickNanos() {
-      return Math.clamp(
-          roundNanos / TICKS_PER_SLOW_ROUND,
-          computeMinTickNanos(maxDelay, plan.routes().size()),
-          maxDelay.toNanos());
+    private long computeTickNanos(long nowNanos) {
+      return fixedTickNanos > 0
+          ? fixedTickNanos
+          : Math.clamp(
+              roundNanos / TICKS_PER_SLOW_ROUND,
+              computeShortestTickNanos(nowNanos),
+              maxDelay.toNanos());
+    }
+
+    @GuardedBy("this")
+    private long computeShortestTickNanos(long nowNanos) {
+      if (fixedTickNanos > 0) {
+        return fixedTickNanos;
+      }
+      int shardCount = plan.routes().size();
+      long tickNanos = computeMinTickNanos(maxDelay, shardCount);
+      ReadDispatcher.CoordinatorRole role = dispatcher.findCoordinatorRole(nowNanos);
+      return role == null
+          ? tickNanos
+          : Math.clamp(
+              SHARED_TICK_NANOS_PER_SHARD
+                  * shardCount
+                  * role.count()
+                  / Math.max(1, dispatcher.getMap().getNodes().size()),
+              Math.min(tickNanos, MIN_TICK_NANOS_PER_SHARD / 2 * shardCount),
+              tickNanos);
     }
 
     private void recordBatchEnd(long endedNumber, long sendNanos) {
@@ -202,8 +254,7 @@ public final class FrameBatcher<Q, R> {
           isLastInFlight = false;
           return;
         }
-        long remainingNanos =
-            lastSendNanos + computeMinTickNanos(maxDelay, plan.routes().size()) - nowNanos;
+        long remainingNanos = lastSendNanos + computeShortestTickNanos(nowNanos) - nowNanos;
         action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
       }
       action.run();
@@ -237,6 +288,7 @@ public final class FrameBatcher<Q, R> {
       long sealedNumber = batchNumber++;
       members = new ArrayList<>();
       lastSendNanos = nowNanos;
+      lastTickNanos = computeTickNanos(nowNanos);
       isLastInFlight = true;
       Runnable endListener = () -> recordBatchEnd(sealedNumber, nowNanos);
       return batch.size() == 1 && !forcesFrames

@@ -43,6 +43,8 @@ final class PeerState {
   private static final int SHARD_BUCKET_COUNT = 64;
   private static final int UNKNOWN_PERCENT = -1;
 
+  final MessageCoalescer.Outbox outbox;
+
   private final NodeId nodeId;
   private final ReplicaWeight weight = new ReplicaWeight();
   private final AtomicInteger outstandingCount = new AtomicInteger();
@@ -72,6 +74,7 @@ final class PeerState {
 
   PeerState(NodeId nodeId, long nowNanos) {
     this.nodeId = nodeId;
+    outbox = new MessageCoalescer.Outbox(nowNanos);
     nextRecoveryProbeNanos = nowNanos;
     reportExpiryNanos = nowNanos;
     nextPercentRequestNanos = nowNanos;

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadDispatcher {
   private static final int MAX_ACTIVE_READ_COUNT = 16_384;
+  private static final long ROLE_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Transport transport;
   private final SerialExecutor executor;
@@ -36,6 +37,9 @@ public final class ReadDispatcher {
   private final ClusterMapSource mapSource;
   private final ReplicaSelector selector;
   private final Watchdog watchdog;
+  private final MessageCoalescer coalescer;
+  private final RepeatBudget forwardingRepeatBudget = new RepeatBudget();
+  private volatile @Nullable CoordinatorRole role;
   private final FanOutMetrics metrics = new FanOutMetrics();
 
   private final FamiliarShapes familiarShapes = new FamiliarShapes();
@@ -55,6 +59,9 @@ public final class ReadDispatcher {
     CompletableFuture<T> start(ReadScope scope, ClusterMap map);
   }
 
+  /** This node is the one at {@code rank} of {@code count} that coordinate forwarded searches. */
+  record CoordinatorRole(int rank, int count, long expiryNanos) {}
+
   private record CachedPlan(ClusterMap map, ReadPlan plan) {}
 
   public ReadDispatcher(
@@ -67,8 +74,9 @@ public final class ReadDispatcher {
     this.executor = executor;
     this.scheduler = scheduler;
     this.mapSource = mapSource;
-    selector = new ReplicaSelector(transport, executor, scheduler);
+    selector = new ReplicaSelector(transport, executor, scheduler, this::findCoordinatorRole);
     watchdog = new Watchdog(transport, executor);
+    coalescer = new MessageCoalescer(executor);
     // Random, so that the ids of a restarted node do not name reads that peers still hold.
     nextRequestId = new AtomicLong(Frame.computeFrameRequestId(random.nextLong()));
     mapSource.addListener(
@@ -126,6 +134,55 @@ public final class ReadDispatcher {
   /** Returns whether {@code nodeId} has stopped answering this node's reads. */
   public boolean isSuspected(NodeId nodeId) {
     return selector.getPeer(nodeId, getNowNanos()).isSuspected();
+  }
+
+  /** Returns whether {@code nodeId} answers, and otherwise checks whether it has recovered. */
+  public boolean isResponsive(NodeId nodeId) {
+    long nowNanos = getNowNanos();
+    PeerState peer = selector.getPeer(nodeId, nowNanos);
+    if (peer.isSuspected()) {
+      selector.probeForRecovery(peer, nowNanos);
+    }
+    return !peer.isSuspected() && getMap().isReachable(nodeId);
+  }
+
+  /**
+   * Returns over how many replicas of a shard of {@code plan} the coordinators spread their frames.
+   */
+  public static int countPreferredReplicas(ClusterMap map, ReadPlan plan) {
+    ReadPlan.Route route = plan.routes().getFirst();
+    return Math.max(
+        1,
+        route.replicas().size()
+            - ReplicaSelector.countSparedVoters(
+                route.target().shardId(), route.replicas().size(), map));
+  }
+
+  /**
+   * Records that another node has chosen this one as the coordinator at {@code rank} of {@code
+   * count}.
+   */
+  public void recordCoordinatorRole(int rank, int count) {
+    long nowNanos = getNowNanos();
+    CoordinatorRole current = role;
+    // Renewed rarely, so that nodes with different maps do not change the replicas of each frame.
+    if (current == null || current.expiryNanos - nowNanos < ROLE_LIFETIME_NANOS / 2) {
+      role = new CoordinatorRole(rank, count, nowNanos + ROLE_LIFETIME_NANOS);
+    }
+  }
+
+  /** Returns null unless other nodes have recently forwarded searches to this one. */
+  @Nullable CoordinatorRole findCoordinatorRole(long nowNanos) {
+    CoordinatorRole current = role;
+    return current != null && nowNanos - current.expiryNanos < 0 ? current : null;
+  }
+
+  MessageCoalescer getCoalescer() {
+    return coalescer;
+  }
+
+  RepeatBudget getForwardingRepeatBudget() {
+    return forwardingRepeatBudget;
   }
 
   public FanOutMetrics getMetrics() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -29,6 +30,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -55,6 +57,9 @@ public final class ReadScope implements Executor {
    */
   private static final long BARRIER_START_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** The searches that a node forwards in this time share a packet. */
+  private static final long FORWARDING_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
+
   private record BarrierStart(FanOut<?, ?> fanOut, long dueNanos) {}
 
   /** The hold of one attempt of a read on the frame that carries it. */
@@ -78,6 +83,7 @@ public final class ReadScope implements Executor {
   private volatile boolean expensive;
   private volatile boolean hasReplicaFailed;
   private volatile boolean hasHedge;
+  private volatile long followUpIntervalNanos;
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private final UnresponsivePeers unresponsivePeers = new UnresponsivePeers();
@@ -310,10 +316,66 @@ public final class ReadScope implements Executor {
         addRequest(
             pinning.getPeer(), pinning.getRequestId(), /* isFollowUp= */ true, stallListener);
     CompletableFuture<R> response = new CompletableFuture<>();
-    send(
-        request,
-        type,
-        message,
+    // Only the replicas that a frame has reached get the next frame too.
+    boolean isFrameItem = Frame.computeItemIndex(pinning.getRequestId()) >= 0;
+    sendCoalesced(request, type, message, isFrameItem ? followUpIntervalNanos : 0, response);
+    return response;
+  }
+
+  /**
+   * Lets each follow-up of a frame's item wait for the next frame to its node, and for at most
+   * {@code intervalNanos} after the previous one.
+   */
+  public void coalesceFollowUps(long intervalNanos) {
+    followUpIntervalNanos = intervalNanos;
+  }
+
+  /** Creates the message of {@link #forwardRead}. */
+  @FunctionalInterface
+  public interface ForwardedMessageFactory<Q> {
+    Q createMessage(long requestId, long timeoutMillis);
+  }
+
+  /**
+   * Sends this whole read to {@code nodeId}, which must answer probes and releases for it. The
+   * future fails with a 503 if that node stops responding. It also does, within a budget, if that
+   * node reports that the read makes no progress. Must be called from a task.
+   */
+  public <Q, R> CompletableFuture<R> forwardRead(
+      NodeId nodeId, MessageType<Q, R> type, ForwardedMessageFactory<Q> messageFactory) {
+    long nowNanos = dispatcher.getNowNanos();
+    PeerState peer = dispatcher.getSelector().getPeer(nodeId, nowNanos);
+    RepeatBudget budget = dispatcher.getForwardingRepeatBudget();
+    budget.recordSubRequest();
+    dispatcher.getMetrics().forwardedSearches().increment();
+    CompletableFuture<R> response = new CompletableFuture<>();
+    SubRequest request =
+        addRequest(
+            peer,
+            dispatcher.createRequestId(),
+            /* isFollowUp= */ false,
+            () -> {
+              if (!response.isDone() && (peer.isSuspected() || budget.tryAcquire())) {
+                releaseAllRequests();
+                response.completeExceptionally(
+                    ErrorType.UNAVAILABLE.createException(
+                        "the coordinator on node %s has stalled", nodeId));
+              }
+            });
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, getRemainingNanos(nowNanos)));
+    Q message = messageFactory.createMessage(request.getRequestId(), timeoutMillis);
+    sendCoalesced(request, type, message, FORWARDING_INTERVAL_NANOS, response);
+    return response;
+  }
+
+  /** See {@link MessageCoalescer#addSend}. Completes {@code response} in a task. */
+  private <Q, R> void sendCoalesced(
+      SubRequest request,
+      MessageType<Q, R> type,
+      Q message,
+      long intervalNanos,
+      CompletableFuture<R> response) {
+    BiConsumer<@Nullable R, @Nullable Throwable> handler =
         (value, failure) -> {
           request.tryFinish(/* pinned= */ false);
           if (failure == null) {
@@ -321,8 +383,20 @@ public final class ReadScope implements Executor {
           } else {
             response.completeExceptionally(failure);
           }
-        });
-    return response;
+        };
+    request.setHeld(true);
+    dispatcher
+        .getCoalescer()
+        .addSend(
+            request.getPeer().outbox,
+            dispatcher.getSelector().isLocal(request.getPeer()) ? 0 : intervalNanos,
+            () -> {
+              request.setHeld(false);
+              if (request.isInFlight()) {
+                sendMessage(request, type, message, handler);
+              }
+            },
+            request.getStartNanos());
   }
 
   /**
@@ -429,10 +503,15 @@ public final class ReadScope implements Executor {
       String reason =
           "the request did not finish within its timeout of " + timeout.toMillis() + " ms";
       result.completeExceptionally(
-          hasReplicaFailed || isWaitingForAnotherNode()
+          isStalled()
               ? new KavraException(ErrorType.UNAVAILABLE, reason)
               : new ReadTimeoutException(reason));
     }
+  }
+
+  /** Returns whether a node has failed the read or keeps it waiting. */
+  public boolean isStalled() {
+    return hasReplicaFailed || isWaitingForAnotherNode();
   }
 
   /** A request that a replica is working on does not count, since every replica is as slow. */
@@ -441,8 +520,7 @@ public final class ReadScope implements Executor {
     ReadScope frameScope = share == null ? null : share.getFrameScope();
     return isConfirmingMap
         || getRequestsInFlight().stream().anyMatch(SubRequest::isStalled)
-        || (frameScope != null
-            && (frameScope.hasReplicaFailed || frameScope.isWaitingForAnotherNode()));
+        || (frameScope != null && frameScope.isStalled());
   }
 
   /** Returns whether partitions with {@code replicas} may be read from a further node. */
@@ -499,6 +577,15 @@ public final class ReadScope implements Executor {
       MessageType<Q, R> type,
       Q message,
       BiConsumer<@Nullable R, @Nullable Throwable> handler) {
+    dispatcher.getCoalescer().flushOutbox(request.getPeer().outbox, request.getStartNanos());
+    sendMessage(request, type, message, handler);
+  }
+
+  private <Q, R> void sendMessage(
+      SubRequest request,
+      MessageType<Q, R> type,
+      Q message,
+      BiConsumer<@Nullable R, @Nullable Throwable> handler) {
     PeerState peer = request.getPeer();
     boolean isLocal = dispatcher.getSelector().isLocal(peer);
     long sendNanos = request.getStartNanos();
@@ -507,7 +594,9 @@ public final class ReadScope implements Executor {
         isLocal
             ? Transport.NO_LOCAL_TIMEOUT
             : Duration.ofNanos(deadlineNanos - sendNanos).plusSeconds(1);
-    peer.addOutstandingReads(1);
+    // A follow-up adds little to the queue of its node.
+    int addedReadCount = request.isFollowUp() ? 0 : 1;
+    peer.addOutstandingReads(addedReadCount);
     ReplyReservation reservation =
         request.createReplyReservation(memoryAccount.getBudget(), searchId);
     CompletableFuture<R> response =
@@ -531,6 +620,7 @@ public final class ReadScope implements Executor {
     }
     response.whenComplete(
         (value, failure) -> {
+          peer.addOutstandingReads(-addedReadCount);
           recordOutcome(peer, failure);
           if (failure == null && !expensive && !isLocal && !request.isFollowUp()) {
             dispatcher.getWatchdog().recordReplyTime(dispatcher.getNowNanos() - sendNanos);
@@ -599,7 +689,6 @@ public final class ReadScope implements Executor {
   }
 
   private static void recordOutcome(PeerState peer, @Nullable Throwable failure) {
-    peer.addOutstandingReads(-1);
     if (failure instanceof CancellationException) {
       return;
     }

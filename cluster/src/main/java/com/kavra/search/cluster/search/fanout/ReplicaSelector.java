@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,7 @@ final class ReplicaSelector {
   private final Transport transport;
   private final SerialExecutor clock;
   private final Scheduler scheduler;
+  private final LongFunction<ReadDispatcher.@Nullable CoordinatorRole> roleFinder;
   private final Map<NodeId, PeerState> peers = new ConcurrentHashMap<>();
   private final AtomicInteger tieCounter;
   private final AtomicInteger sampleCounter = new AtomicInteger();
@@ -100,7 +103,12 @@ final class ReplicaSelector {
   /** Likewise for the queue delays that they report. */
   private volatile long meanQueueDelayNanos;
 
-  ReplicaSelector(Transport transport, SerialExecutor clock, Scheduler scheduler) {
+  ReplicaSelector(
+      Transport transport,
+      SerialExecutor clock,
+      Scheduler scheduler,
+      LongFunction<ReadDispatcher.@Nullable CoordinatorRole> roleFinder) {
+    this.roleFinder = roleFinder;
     this.transport = transport;
     this.clock = clock;
     this.scheduler = scheduler;
@@ -123,19 +131,24 @@ final class ReplicaSelector {
     PeerState bestPeer = null;
     long bestCost = Long.MAX_VALUE;
     boolean hasAffinity = affinityKey != ReadOperation.NO_AFFINITY;
-    int offset = computeOffset(pendingSet, affinityKey);
+    ShardId shardId = pendingSet.getTarget().shardId();
+    ReadDispatcher.CoordinatorRole role =
+        affinityKey == COORDINATOR_AFFINITY ? roleFinder.apply(nowNanos) : null;
+    // The coordinators of forwarded searches are few, so only their own ranks divide them evenly.
+    int offset =
+        role == null ? computeOffset(pendingSet, affinityKey) : role.rank() + shardId.value();
     boolean prefersRemote =
         hasAffinity
             && chosenPeers.isEmpty()
             && sampleCounter.incrementAndGet() % REMOTE_SAMPLE_PERIOD == 0;
-    int voterCount = countVoters(pendingSet, map);
-    int sparedCount = replicas.size() > 2 * voterCount ? voterCount : 0;
+    int voterCount = countVoters(shardId, replicas.size(), map);
+    int sparedCount = countSparedVoters(shardId, replicas.size(), map);
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
     long affinityBonusNanos = hasAffinity ? AFFINITY_BONUS_NANOS : 0;
     int drawnIndex = -1;
     if (affinityKey == COORDINATOR_AFFINITY && !replicas.isEmpty()) {
       int localIndex = replicas.indexOf(transport.getLocalNodeId());
-      firstIndex = localIndex < 0 ? firstIndex : localIndex;
+      firstIndex = localIndex < 0 || role != null ? firstIndex : localIndex;
       drawnIndex = drawReplicaIndex(replicas, firstIndex, sparedCount, nowNanos);
       firstIndex = drawnIndex < 0 ? firstIndex : drawnIndex;
       affinityBonusNanos = firstIndex == localIndex ? 0 : COORDINATOR_AFFINITY_BONUS_NANOS;
@@ -299,15 +312,16 @@ final class ReplicaSelector {
     return count;
   }
 
-  /**
-   * Returns how many of the pending set's first replicas are voters. The others are search
-   * replicas.
-   */
-  private static int countVoters(PendingPartitions pendingSet, ClusterMap map) {
-    int replicaCount = pendingSet.getReplicas().size();
-    ShardInfo shard =
-        replicaCount > DEFAULT_COPY_COUNT ? map.findShard(pendingSet.getTarget().shardId()) : null;
+  /** Returns how many of the shard's first replicas are voters. The others are search replicas. */
+  private static int countVoters(ShardId shardId, int replicaCount, ClusterMap map) {
+    ShardInfo shard = replicaCount > DEFAULT_COPY_COUNT ? map.findShard(shardId) : null;
     return shard == null ? replicaCount : shard.getVoters().size();
+  }
+
+  /** See {@link #SPARED_VOTER_PENALTY_NANOS}. */
+  static int countSparedVoters(ShardId shardId, int replicaCount, ClusterMap map) {
+    int voterCount = countVoters(shardId, replicaCount, map);
+    return replicaCount > 2 * voterCount ? voterCount : 0;
   }
 
   private boolean shouldSpare(PeerState peer, boolean isSearchReplica, long nowNanos) {
@@ -337,7 +351,7 @@ final class ReplicaSelector {
     return cost + delayNanos;
   }
 
-  private void probeForRecovery(PeerState peer, long nowNanos) {
+  void probeForRecovery(PeerState peer, long nowNanos) {
     if (peer.tryBeginRecoveryProbe(nowNanos)) {
       transport
           .send(peer.getNodeId(), ReadMessages.PROBE, List.of(), RECOVERY_PROBE_TIMEOUT)

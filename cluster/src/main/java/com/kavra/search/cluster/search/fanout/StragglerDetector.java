@@ -37,6 +37,9 @@ final class StragglerDetector {
 
   private final RepeatBudget budget = new RepeatBudget();
 
+  /** Each search of a frame has its own follow-ups, which would leave no hedge for the frames. */
+  private final RepeatBudget followUpBudget = new RepeatBudget();
+
   /** What the detector remembers about one sub-request. */
   static final class Progress {
     private int age;
@@ -49,6 +52,7 @@ final class StragglerDetector {
 
   void recordSubRequest() {
     budget.recordSubRequest();
+    followUpBudget.recordSubRequest();
   }
 
   /** Returns whether stragglers of {@code scope} are detected. */
@@ -64,6 +68,9 @@ final class StragglerDetector {
     List<SubRequest> requestsInFlight = scope.getRequestsInFlight();
     int roundRequestCount = scope.getRoundRequestCount();
     for (SubRequest request : requestsInFlight) {
+      if (request.isHeld()) {
+        continue;
+      }
       Progress progress = request.progress;
       progress.age++;
       if (progress.earlyTrailingAge == 0
@@ -74,7 +81,7 @@ final class StragglerDetector {
           && LATE_RULE.areFew(requestsInFlight.size(), roundRequestCount)) {
         progress.lateTrailingAge = progress.age;
       }
-      if (isOverdue(request) && budget.tryAcquire()) {
+      if (isOverdue(request) && (request.isFollowUp() ? followUpBudget : budget).tryAcquire()) {
         request.getPeer().markLagging(nowNanos);
         request.markStraggling();
       }
@@ -86,7 +93,8 @@ final class StragglerDetector {
     return !request.isStalled()
         && !request.isStraggling()
         && (LATE_RULE.isOverdue(progress.age, progress.lateTrailingAge)
-            || (budget.isMostlyUnspent()
+            || (!request.isFollowUp()
+                && budget.isMostlyUnspent()
                 && EARLY_RULE.isOverdue(progress.age, progress.earlyTrailingAge)));
   }
 }

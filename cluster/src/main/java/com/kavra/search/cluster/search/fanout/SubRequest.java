@@ -34,6 +34,7 @@ public final class SubRequest {
   private volatile boolean straggling;
   private volatile boolean blocked;
   private volatile boolean hasRun;
+  private volatile boolean isHeld;
   private volatile @Nullable ReplyReservation replyReservation;
 
   /** The watchdog's notes, confined to its executor. */
@@ -153,6 +154,15 @@ public final class SubRequest {
   /** Returns whether the node has reported that the request is past its barrier. */
   boolean hasRun() {
     return hasRun;
+  }
+
+  /** Returns whether the message still waits in the {@link MessageCoalescer}. */
+  boolean isHeld() {
+    return isHeld;
+  }
+
+  void setHeld(boolean newHeld) {
+    isHeld = newHeld;
   }
 
   void markRunning() {

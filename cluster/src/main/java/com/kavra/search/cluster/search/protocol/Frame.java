@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Frame<Q>(List<Item<Q>> items, @Nullable EncodingCache encodingCache) {
   /** A coordinator draws only multiples of this number as request ids. A power of two. */
-  public static final int REQUEST_ID_STRIDE = 32;
+  public static final int REQUEST_ID_STRIDE = 64;
 
   public static final int MAX_ITEM_COUNT = REQUEST_ID_STRIDE - 1;
 

@@ -10,6 +10,7 @@ import com.kavra.search.transport.OneWayMessageType;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The message types that all kinds of read share. */
 public final class ReadMessages {
@@ -34,7 +35,7 @@ public final class ReadMessages {
   /** A read of this many shards is wide: among its nodes, one is often overloaded alone. */
   public static final int MIN_WIDE_READ_SHARD_COUNT = 8;
 
-  private static final int EXPECTED_OUTCOME_BYTES = 2048;
+  private static final int EXPECTED_OUTCOME_BYTES = 192;
 
   /** Encodes an array of non-negative counts. */
   public static final Codec<long[]> COUNTS_CODEC =
@@ -112,11 +113,12 @@ public final class ReadMessages {
 
   /**
    * Returns the type that carries reads in {@link Frame}s. Its reply has an outcome for each item.
+   *
+   * @param resultCodecFactory returns the codec of the results in one reply, which may have state
    */
   public static <Q, R>
       MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> createFrameType(
-          String name, Codec<Q> requestCodec, Codec<R> resultCodec) {
-    Codec<ItemOutcome<R>> outcomeCodec = ItemOutcome.createCodec(resultCodec);
+          String name, Codec<Q> requestCodec, Supplier<Codec<R>> resultCodecFactory) {
     return createReadType(
         name,
         Lane.INTERACTIVE,
@@ -124,8 +126,8 @@ public final class ReadMessages {
         Codec.of(
             (writer, outcomes) -> {
               writer.reserveBytes(EXPECTED_OUTCOME_BYTES * outcomes.size());
-              writer.writeList(outcomes, outcomeCodec::write);
+              writer.writeList(outcomes, ItemOutcome.createCodec(resultCodecFactory.get())::write);
             },
-            reader -> reader.readList(outcomeCodec::read)));
+            reader -> reader.readList(ItemOutcome.createCodec(resultCodecFactory.get())::read)));
   }
 }

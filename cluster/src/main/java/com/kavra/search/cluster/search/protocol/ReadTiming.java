@@ -16,7 +16,7 @@ public record ReadTiming(
     long barrierNanos, long queueNanos, long executionNanos, @Nullable ShardId slowestShard) {
   public static final ReadTiming NONE = new ReadTiming(0, 0, 0, null);
 
-  static final Codec<ReadTiming> CODEC =
+  public static final Codec<ReadTiming> CODEC =
       Codec.of(
           (writer, timing) ->
               writer

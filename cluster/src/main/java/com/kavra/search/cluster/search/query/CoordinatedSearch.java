@@ -15,6 +15,7 @@ import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.forwarding.Coordinator;
 import com.kavra.search.cluster.search.neighbor.NeighborPhase;
 import com.kavra.search.cluster.search.pointintime.PointInTimeDefinition;
 import com.kavra.search.cluster.search.serving.Futures;
@@ -27,6 +28,7 @@ import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -61,6 +63,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
   private volatile @Nullable ReadScope startedScope;
+  private volatile @Nullable IndexId forwardableIndexId;
   private volatile List<IndexMetadata> resolvedIndices = List.of();
 
   /** Replaced by the definition of {@link #pointInTime}, once that is known. */
@@ -78,6 +81,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private int reselectionCount;
 
   private boolean hasRefreshedHints;
+
+  /** Once set, a repeat of the search is not forwarded. */
+  private boolean hasCoordinated;
 
   /** Set once an attempt has found percentiles whose ranks need a sample. */
   private boolean samplesValues;
@@ -129,6 +135,17 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return searchClass;
   }
 
+  /** Returns the only index of the search, if another node could coordinate it. */
+  @Nullable IndexId findForwardableIndex() {
+    return forwardableIndexId;
+  }
+
+  /** See {@link ReadScope#isStalled}. */
+  boolean isStalled() {
+    ReadScope scope = startedScope;
+    return scope != null && scope.isStalled();
+  }
+
   /** Returns the indices of the latest attempt that has resolved its target. */
   List<IndexMetadata> getResolvedIndices() {
     return resolvedIndices;
@@ -156,6 +173,32 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     if (search.pipeline() != null) {
       fusion = PipelineResolver.resolveFusion(search, map, metadata);
     }
+    if (metadata.size() != 1 || !SearchForwarder.isForwardable(requestedTarget, search)) {
+      return coordinatePhases(scope, map, metadata);
+    }
+    forwardableIndexId = metadata.getFirst().id();
+    ReadPlan plan = getPlan(map, metadata, 0);
+    SearchForwarder forwarder = service.getForwarder();
+    Coordinator coordinator =
+        hasCoordinated ? null : forwarder.selectCoordinator(map, plan, search.request());
+    if (coordinator == null) {
+      return coordinatePhases(scope, map, metadata);
+    }
+    return compileSearch(scope, map, metadata)
+        .thenCompose(
+            compiled ->
+                forwarder.forwardSearch(
+                    createContext(scope), coordinator, plan, compiled.getFirst()))
+        .thenCompose(
+            response ->
+                response
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> coordinatePhases(scope, map, metadata)));
+  }
+
+  private CompletableFuture<SearchResponse> coordinatePhases(
+      ReadScope scope, ClusterMap map, List<IndexMetadata> metadata) {
+    hasCoordinated = true;
     if (!target.isBatchWork()) {
       for (int i = 0; i < metadata.size(); i++) {
         scope.checkAdmission(getPlan(map, metadata, i));
@@ -400,6 +443,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private CompletableFuture<Void> admitSearch(ReadScope scope, boolean isExpensive) {
     if (searchClass == SearchClass.EXPENSIVE || !(target.isBatchWork() || isExpensive)) {
       return completedFuture(null);
+    }
+    if (requestedTarget instanceof ForwardedSearch) {
+      throw new ForwardedSearch.DeclinedException("each node admits its own expensive searches");
     }
     trace.enterPhase(Phase.ADMISSION);
     searchClass = SearchClass.EXPENSIVE;

@@ -25,6 +25,11 @@ final class DocumentSizes {
     return bytesByIndex.getOrDefault(indexId, UNKNOWN_BYTES);
   }
 
+  /** Like {@link #estimateBytes}, but assumes small documents until a page has been recorded. */
+  long estimateTypicalBytes(IndexId indexId) {
+    return bytesByIndex.getOrDefault(indexId, MIN_BYTES);
+  }
+
   void recordPage(IndexId indexId, List<SearchResponse.Hit> hits) {
     long meanBytes =
         Math.max(

@@ -17,6 +17,7 @@ import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a search: the query, and its follow-ups on the same snapshots (I5). */
@@ -37,7 +38,7 @@ public final class QueryMessages {
           ReadRequest<Frame<QueryRequest>>, ReadResponse<List<ItemOutcome<QueryReply>>>>
       FRAME =
           ReadMessages.createFrameType(
-              "search.frame", QueryRequest.ITEM_CODEC, QueryReply.ITEM_CODEC);
+              "search.frame", QueryRequest.ITEM_CODEC, ItemReplyCodec::new);
 
   /**
    * Waits for the result of a {@linkplain ItemOutcome.Deferred deferred} item of a {@link #FRAME}.
@@ -48,6 +49,13 @@ public final class QueryMessages {
           "search.deferred_item",
           FollowUp.createCodec(Codec.of((_, _) -> {}, _ -> true)),
           QueryReply.CODEC);
+
+  /**
+   * Asks a node to coordinate a search. Without a result, the search is not suitable for that node.
+   * A 429 is the answer to the client, and any other error is that node's. Needs feature version 6.
+   */
+  public static final MessageType<ForwardedSearch, Optional<ForwardedResult>> FORWARD =
+      new MessageType<>("search.forward", ForwardedSearch.CODEC, ForwardedResult.CODEC);
 
   /** Only the requested parts of the response are valid. */
   public static final MessageType<FollowUp<Extension>, PartialResult> EXTEND =

@@ -8,6 +8,7 @@ import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
+import com.kavra.search.cluster.search.forwarding.IndexForwarding;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.query.QueryLimits.FetchMode;
 import com.kavra.search.cluster.search.serving.Futures;
@@ -20,6 +21,7 @@ import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.scheduler.SearchClass;
 import java.time.Duration;
@@ -93,11 +95,10 @@ final class QueryPhase {
         context.service().getDispatcher().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V6);
     boolean usesWaves = areShardsLarge && !supportsVersion6;
     FetchMode fetchMode =
-        usesWaves || shardCount == 1
-            ? FetchMode.NONE
-            : selectFetchMode(
-                (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount)
-                    - hitCount);
+        usesWaves || shardCount == 1 ? FetchMode.NONE : selectFetchMode(countUnneededCandidates());
+    if (supportsVersion6 && mayUseFrame() && recordFramedQuery()) {
+      fetchMode = FetchMode.NONE;
+    }
     QueryLimits limits =
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
@@ -170,6 +171,35 @@ final class QueryPhase {
         && context.searchClass() == SearchClass.SIMPLE
         && context.hasOrdinaryPlans()
         && indices.getFirst().json().length <= MAX_FRAMED_JSON_BYTES;
+  }
+
+  /** Returns about how many documents would come with the replies, and miss the page. */
+  private long countUnneededCandidates() {
+    return (long) shardCount * ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - hitCount;
+  }
+
+  /**
+   * Counts this query, and returns whether this node coordinates so many that the replies must not
+   * carry candidates. The fetches then share the packets of the next frame. See
+   * journal/forwarding.md.
+   */
+  private boolean recordFramedQuery() {
+    IndexMetadata index = indices.getFirst().plan().index();
+    QueryService service = context.service();
+    IndexForwarding forwarding = service.getForwarder().getForwarding(index.id());
+    long nowNanos = service.getEnvironment().executor().getMonotonicNanos();
+    forwarding.recordCoordinatedSearch(nowNanos);
+    boolean isPrefetchTooLarge =
+        shardCount > 1
+            && forwarding.exceedsPrefetchLimit(
+                index,
+                countUnneededCandidates()
+                    * service.getDocumentSizes().estimateTypicalBytes(index.id()),
+                nowNanos);
+    if (isPrefetchTooLarge) {
+      context.scope().coalesceFollowUps(service.getBatcher().computeFrameIntervalNanos(index.id()));
+    }
+    return isPrefetchTooLarge;
   }
 
   /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */

@@ -33,33 +33,28 @@ public record QueryReply(
           reader -> reader.readList(FetchedDocument.CODEC::read));
 
   /** For a reply that ends its message. Without counts it has the bytes of feature version 5. */
-  static final Codec<QueryReply> CODEC = createCodec(/* endsMessage= */ true);
-
-  static final Codec<QueryReply> ITEM_CODEC = createCodec(/* endsMessage= */ false);
-
-  private static Codec<QueryReply> createCodec(boolean endsMessage) {
-    return Codec.of(
-        (writer, reply) -> {
-          PartialResult.CODEC.write(writer.writeLong(reply.executionId), reply.result);
-          writer
-              .writeList(reply.shards, ShardProgress.CODEC::write)
-              .writeVarInt(reply.firstDocumentIndex);
-          DOCUMENTS_CODEC.write(writer, reply.documents);
-          if (!endsMessage || !reply.counts.isEmpty()) {
-            writer.writeList(reply.counts, ShardCounts.CODEC::write);
-          }
-        },
-        reader ->
-            new QueryReply(
-                reader.readLong(),
-                PartialResult.CODEC.read(reader),
-                reader.readList(ShardProgress.CODEC::read),
-                reader.readVarInt(),
-                DOCUMENTS_CODEC.read(reader),
-                endsMessage && reader.getRemainingBytes() == 0
-                    ? List.of()
-                    : reader.readList(ShardCounts.CODEC::read)));
-  }
+  static final Codec<QueryReply> CODEC =
+      Codec.of(
+          (writer, reply) -> {
+            PartialResult.CODEC.write(writer.writeLong(reply.executionId), reply.result);
+            writer
+                .writeList(reply.shards, ShardProgress.CODEC::write)
+                .writeVarInt(reply.firstDocumentIndex);
+            DOCUMENTS_CODEC.write(writer, reply.documents);
+            if (!reply.counts.isEmpty()) {
+              writer.writeList(reply.counts, ShardCounts.CODEC::write);
+            }
+          },
+          reader ->
+              new QueryReply(
+                  reader.readLong(),
+                  PartialResult.CODEC.read(reader),
+                  reader.readList(ShardProgress.CODEC::read),
+                  reader.readVarInt(),
+                  DOCUMENTS_CODEC.read(reader),
+                  reader.getRemainingBytes() == 0
+                      ? List.of()
+                      : reader.readList(ShardCounts.CODEC::read)));
 
   /** Returns the reply that stands for an item of a frame until its result is known. */
   static QueryReply createPlaceholder(long executionId) {

@@ -15,6 +15,7 @@ import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsHints;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -46,6 +47,7 @@ public final class QueryService {
   private final PointInTimeService pointsInTime;
   private final SearchCompiler compiler;
   private final NeighborReads neighborReads;
+  private final SearchForwarder forwarder;
   private final FrameBatcher<QueryRequest, QueryReply> batcher;
   private final DocumentSizes documentSizes = new DocumentSizes();
   private final QueryMetrics simpleMetrics = new QueryMetrics();
@@ -104,6 +106,10 @@ public final class QueryService {
     registerFollowUp(QueryMessages.SEARCH_GROUPS, NodeSearch::searchGroups);
     registerFollowUp(QueryMessages.FETCH_GROUP_HITS, NodeSearch::fetchGroupHits);
     environment.mapSource().addListener(documentSizes::retainIndices);
+    forwarder = new SearchForwarder(environment, dispatcher, documentSizes);
+    ForwardingServer forwardingServer = new ForwardingServer(this, server);
+    server.setExternalReads(forwardingServer);
+    environment.transport().register(QueryMessages.FORWARD, forwardingServer::coordinateSearch);
   }
 
   private <B, R> void registerFollowUp(
@@ -138,9 +144,23 @@ public final class QueryService {
     // With credit, this node's own queue is no reason to refuse, since its peers may be idle.
     if (takesCredit
         ? !dispatcher.hasCredit(indices.getFirst().id())
+            || forwarder
+                .getForwarding(indices.getFirst().id())
+                .shouldThrottle(environment.executor().getMonotonicNanos())
         : server.shouldReject(toleratesQueue)) {
       simpleMetrics.rejectedSearches().increment();
       throw new KavraException(ErrorType.BUSY, "the node has more searches than it can serve");
+    }
+  }
+
+  /**
+   * Throws a 429 if a search of {@code index} that another node has forwarded would get no credit.
+   */
+  void checkCredit(ClusterMap map, IndexMetadata index) {
+    if (ReadDispatcher.takesCredit(dispatcher.getPlan(map, index))
+        && !dispatcher.hasCredit(index.id())) {
+      throw ErrorType.BUSY.createException(
+          "the nodes that hold index [%s] are overloaded", index.name());
     }
   }
 
@@ -164,6 +184,10 @@ public final class QueryService {
         (_, failure) -> {
           long endNanos = environment.executor().getMonotonicNanos();
           recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
+          IndexId forwardableIndexId = coordinated.findForwardableIndex();
+          if (failure == null && forwardableIndexId != null) {
+            forwarder.getForwarding(forwardableIndexId).recordClientSearch(endNanos);
+          }
           if (failure != null && pointInTime != null) {
             pointsInTime.recordSearchFailure(pointInTime.id(), failure);
           }
@@ -203,6 +227,10 @@ public final class QueryService {
 
   FrameBatcher<QueryRequest, QueryReply> getBatcher() {
     return batcher;
+  }
+
+  SearchForwarder getForwarder() {
+    return forwarder;
   }
 
   StatisticsHints getHints() {

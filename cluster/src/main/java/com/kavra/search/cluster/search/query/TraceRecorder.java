@@ -24,6 +24,7 @@ final class TraceRecorder {
   private long phaseStartNanos;
   private int repeatedRequestCount;
   private int followUpCount;
+  private SearchTrace forwardedTrace = SearchTrace.EMPTY;
 
   TraceRecorder(SerialExecutor clock, boolean keepsAllReplies) {
     this.keepsAllReplies = keepsAllReplies;
@@ -42,6 +43,21 @@ final class TraceRecorder {
   synchronized void recordBatchingWait(long waitNanos) {
     phaseNanos[SearchTrace.Phase.BATCHING.ordinal()] += waitNanos;
     phaseStartNanos += waitNanos;
+  }
+
+  /**
+   * Moves the time that another node has spent on the search from the current phase to its phases.
+   */
+  synchronized void recordForwardedTrace(SearchTrace trace) {
+    forwardedTrace = trace;
+    repeatedRequestCount += trace.repeatedRequestCount();
+    trace
+        .phaseNanos()
+        .forEach(
+            (forwardedPhase, nanos) -> {
+              phaseNanos[forwardedPhase.ordinal()] += nanos;
+              phaseStartNanos += nanos;
+            });
   }
 
   synchronized void recordReply(NodeReply<?> reply) {
@@ -63,7 +79,7 @@ final class TraceRecorder {
 
   synchronized SearchTrace createTrace(int subRequestCount) {
     enterPhase(phase);
-    List<SearchTrace.NodeQuery> queries = new ArrayList<>(replies.size());
+    List<SearchTrace.NodeQuery> queries = new ArrayList<>(forwardedTrace.queries());
     for (NodeReply<?> reply : replies) {
       queries.add(
           new SearchTrace.NodeQuery(
@@ -75,7 +91,7 @@ final class TraceRecorder {
     queries.sort(SLOWEST_FIRST);
     return new SearchTrace(
         Maps.toMap(List.of(PHASES), key -> phaseNanos[key.ordinal()]),
-        subRequestCount,
+        subRequestCount + forwardedTrace.subRequestCount(),
         repeatedRequestCount,
         queries);
   }

@@ -44,7 +44,7 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
   private final CompletableFuture<List<ItemOutcome<R>>> reply = new CompletableFuture<>();
 
   /** One bit for each item that the node has refused. Written before the barrier. */
-  private int refusedItemBits;
+  private long refusedItemBits;
 
   @GuardedBy("this")
   private @Nullable ActiveRead frameRead;
@@ -75,9 +75,9 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
   public boolean shouldRefuse(Frame<Q> frame, IntPredicate isShapeRefused) {
     List<Frame.Item<Q>> items = frame.items();
     for (int i = 0; i < items.size(); i++) {
-      refusedItemBits |= isShapeRefused.test(items.get(i).shape()) ? 1 << i : 0;
+      refusedItemBits |= isShapeRefused.test(items.get(i).shape()) ? 1L << i : 0;
     }
-    return Integer.bitCount(refusedItemBits) == items.size()
+    return Long.bitCount(refusedItemBits) == items.size()
         || (refusedItemBits != 0 && context.refusesCheapestReads.getAsBoolean());
   }
 

@@ -57,6 +57,18 @@ public final class ReadServer {
   private final ReadTable reads;
   private final SlowItemMonitor slowItemMonitor;
   private volatile int servingPercent = 100;
+  private volatile @Nullable ExternalReads externalReads;
+
+  /**
+   * The reads of other nodes that this one runs outside this server. Probes and releases name them
+   * too.
+   */
+  public interface ExternalReads {
+    /** Returns false for a read that is unknown, or that waits for an unresponsive node. */
+    boolean isWorking(NodeId sender, long requestId);
+
+    void cancelRead(NodeId sender, long requestId);
+  }
 
   /** A replica that has passed its barrier, or else the reason why there is none. */
   private record BarrierOutcome(@Nullable ReadableReplica replica, String failure) {}
@@ -77,7 +89,7 @@ public final class ReadServer {
     transport.register(ReadMessages.PROBE, this::handleProbe);
     transport.register(
         ReadMessages.SERVING_PERCENT, (_, _) -> CompletableFuture.completedFuture(servingPercent));
-    transport.registerOneWay(ReadMessages.RELEASE, reads::releaseReads);
+    transport.registerOneWay(ReadMessages.RELEASE, this::handleRelease);
     transport.registerOneWay(ReadMessages.START_BARRIER, this::startBarrier);
   }
 
@@ -213,6 +225,17 @@ public final class ReadServer {
    */
   public void setServingShare(double share) {
     servingPercent = Math.clamp(Math.round(100 * share), 0, 100);
+  }
+
+  /**
+   * Returns false while this node warms up, is slow or stalled, or refuses even reads with credit.
+   */
+  public boolean isInFullService() {
+    return servingPercent == 100 && !areWorkersStalled() && !shouldReject(/* hasCredit= */ true);
+  }
+
+  public void setExternalReads(ExternalReads newReads) {
+    externalReads = newReads;
   }
 
   /** Returns the number of reads that are in progress or have pinned snapshots. */
@@ -497,14 +520,25 @@ public final class ReadServer {
         null);
   }
 
+  private void handleRelease(NodeId sender, List<Long> requestIds) {
+    reads.releaseReads(sender, requestIds);
+    ExternalReads external = externalReads;
+    if (external != null) {
+      requestIds.forEach(requestId -> external.cancelRead(sender, requestId));
+    }
+  }
+
   private CompletableFuture<List<Long>> handleProbe(NodeId sender, List<Long> requestIds) {
     if (areWorkersStalled()) {
       return failAsStalled();
     }
+    ExternalReads external = externalReads;
     List<Long> waitingIds = new ArrayList<>();
     for (Long requestId : requestIds) {
       ActiveRead read = reads.findRead(sender, requestId);
-      if (read == null || !read.isWorking()) {
+      if (read == null
+          ? external == null || !external.isWorking(sender, requestId)
+          : !read.isWorking()) {
         waitingIds.add(requestId);
       }
     }

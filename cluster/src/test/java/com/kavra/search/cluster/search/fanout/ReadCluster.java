@@ -18,6 +18,7 @@ import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.SearchReplicas;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
+import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
@@ -206,6 +207,16 @@ final class ReadCluster {
 
   void changeMap(MapChange change) {
     map = map.applyChanges(List.of(change));
+  }
+
+  /** Changes the settings of the index by {@code json}, in the map of every node. */
+  void changeSettings(String json) {
+    IndexMetadata index = map.getIndex(INDEX_ID);
+    changeMap(
+        new MapChange.PutIndex(
+            index.withSettings(
+                index.settings().merge(IndexSettings.parse(Json.MAPPER.readTree(json))))));
+    nodes.forEach(ReadNode::receiveMap);
   }
 
   int countSlices() {
