@@ -108,3 +108,23 @@ trip of 20 ms, and was dropped.
 
 Search replicas still ask only a majority, because the voters answer all of them. Carrying questions in the answers would save no packet: each direction has its own connection,
 and a message without a response costs a TCP acknowledgement.
+
+## Peers in turn
+
+At full size a round waited 2.6 ms for its start, 7.2 ms for its answer and 0.08 ms for the local replica. So the barrier is its round trip, and no wait for writes.
+That round trip was 2 ms on the idle network. It grew with the messages of the node, of which the barrier's own were 1,300 a second, and [each costs 140 µs](cost-of-a-message.md).
+
+| Option | Verdict |
+|---|---|
+| Acknowledge a write once all serving replicas have applied it, or a record excludes the slow one, and search without a barrier | Rejected. A bulk would wait for the slowest of 135 machines in place of 45 leaders, and for all twelve copies where a shard has search replicas. Each collector pause would need an exclusion. A coordinator must still learn of exclusions from a majority, which doubles its messages. |
+| Carry those exclusions in the replies of other shards | Rejected. A search meets 52 of 156 nodes, so 105 must store an exclusion, and 104 are left when a zone is down. |
+| Coordinators of writes record acknowledged indexes on three witnesses, which a search asks beside its frame | Rejected. It would replace 52 round trips by one, but adds one to each write, and writes would depend on nodes outside their shard (I1). |
+| The coordinator tells a second voter to send its index to the serving replica | Not built. It saves one of four hops, and doubles the coordinator's messages. |
+| Questions travel in answers | Not built. With a round trip shorter than the interval it saves at most a quarter. |
+| Rounds 6 ms apart | Half of the messages, and 3 ms more for the slowest shard of every search. |
+| **Consecutive rounds ask the peers in turn** | Chosen. Half of the messages. An answer serves the earlier rounds, so each round is the hedge of the previous one, and costs 3 ms only after a late answer. |
+
+In the simulation, with round trips of 2 to 4 ms and a reader each millisecond, a voter sends 335 questions a second in place of 667, and no reader waits 7 ms. Beside a paused peer none waits 11 ms.
+
+A search replica used to prefer the voter whose answer had completed its last majority. That is the slower of two, so it never left a slow voter. It now takes its two from those within twice the second-best median.
+Its rounds are 3 to 6 ms apart, where they were 3 ms plus a round trip. A round that no other follows is hedged after two medians, in place of four. With half of the answers, the median took twice as long to adapt to a slow network, so a far outlier now moves it by four steps.

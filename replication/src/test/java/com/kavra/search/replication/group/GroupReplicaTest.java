@@ -296,6 +296,55 @@ final class GroupReplicaTest {
     assertThat(questionCount).hasValue(10);
   }
 
+  /** A round trip takes 2 to 4 ms, and a reader arrives each millisecond. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 360", "1, 10, 400", "3, 0, 700", "3, 10, 750"})
+  void busyReplicaAsksOnlyAMajorityAndAvoidsASlowPeer(
+      int nodeNumber, int slowPeerDelayMillis, int maxQuestionCount) {
+    group.nodes.forEach(node -> node.getGroup().setLearners(List.of(spare.id)));
+    simulator.runFor(Duration.ofSeconds(1));
+    group.readQueueDelay = Duration.ofMillis(2);
+    group.network.setMinDelay(Duration.ofMillis(1));
+    group.network.setHostDelay(leader.getHost(), Duration.ofMillis(slowPeerDelayMillis));
+    Node reader = group.nodes.get(nodeNumber);
+    measureBarriers(reader, /* barrierCount= */ 4000);
+    AtomicInteger questionCount = new AtomicInteger();
+    group.network.addListener(
+        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
+
+    Duration maxWait = measureBarriers(reader, /* barrierCount= */ 1000);
+
+    assertThat(questionCount.get()).isLessThan(maxQuestionCount);
+    assertThat(maxWait).isLessThan(Duration.ofMillis(8));
+    group.network.setHostDelay(leader.getHost(), Duration.ZERO);
+    measureBarriers(reader, /* barrierCount= */ 4000);
+    otherFollower.process.pause();
+    assertThat(measureBarriers(reader, /* barrierCount= */ 100)).isLessThan(Duration.ofMillis(11));
+  }
+
+  /**
+   * Starts a barrier each millisecond, and returns the longest wait of those that later rounds
+   * follow.
+   */
+  private Duration measureBarriers(Node reader, int barrierCount) {
+    List<CompletableFuture<Long>> waitNanos = new ArrayList<>();
+    for (int i = 0; i < barrierCount; i++) {
+      long startNanos = simulator.getNowNanos();
+      waitNanos.add(
+          reader
+              .getGroup()
+              .awaitReadBarrier()
+              .thenApply(_ -> simulator.getNowNanos() - startNanos));
+      simulator.runFor(Duration.ofMillis(1));
+    }
+    return Duration.ofNanos(
+        waitNanos.stream()
+            .mapToLong(simulator::waitFor)
+            .limit(barrierCount - 10)
+            .max()
+            .orElseThrow());
+  }
+
   @Test
   void passesARoundWithTheAnswerToALaterOne() {
     Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));

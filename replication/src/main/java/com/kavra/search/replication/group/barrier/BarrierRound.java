@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,21 +67,34 @@ final class BarrierRound {
 
   /** Marks as asked, and returns, just enough voters for a majority, {@code preferred} first. */
   List<NodeId> selectFirstPeers(@Nullable NodeId preferred) {
-    int peerCount = voters.getMajoritySize() - (voters.current().contains(localNode) ? 1 : 0);
     int firstPosition =
         preferred == null
             ? Math.floorMod(localNode.hashCode(), Math.max(1, answers.length))
             : Math.max(voters.current().indexOf(preferred), 0);
-    return selectPeers(firstPosition, peerCount, _ -> true);
+    return selectPeers(firstPosition, getRequiredPeerCount());
+  }
+
+  /** Returns the number of answers that a majority needs besides the local node's. */
+  int getRequiredPeerCount() {
+    return voters.getMajoritySize() - (voters.current().contains(localNode) ? 1 : 0);
+  }
+
+  /** Returns the voters other than the local node. */
+  List<NodeId> listPeers() {
+    return voters.current().stream().filter(voter -> !voter.equals(localNode)).toList();
+  }
+
+  /** Records that a question of this round or of a later one is in flight to {@code peer}. */
+  void markAsked(NodeId peer) {
+    int position = voters.current().indexOf(peer);
+    if (position >= 0 && answers[position] == NOT_ASKED) {
+      answers[position] = ASKED;
+    }
   }
 
   /** Marks as asked, and returns, every voter that has no answer and no question in flight. */
   List<NodeId> selectRemainingPeers() {
-    return selectRemainingPeers(_ -> true);
-  }
-
-  List<NodeId> selectRemainingPeers(Predicate<NodeId> filter) {
-    return selectPeers(0, answers.length, filter);
+    return selectPeers(0, answers.length);
   }
 
   /** Returns true the first time only, so that failed answers cannot cause a retry loop. */
@@ -141,11 +153,11 @@ final class BarrierRound {
     return peerAhead;
   }
 
-  private List<NodeId> selectPeers(int firstPosition, int maxCount, Predicate<NodeId> filter) {
+  private List<NodeId> selectPeers(int firstPosition, int maxCount) {
     List<NodeId> peers = new ArrayList<>(2);
     for (int i = 0; i < answers.length && peers.size() < maxCount; i++) {
       int position = (firstPosition + i) % answers.length;
-      if (answers[position] == NOT_ASKED && filter.test(voters.current().get(position))) {
+      if (answers[position] == NOT_ASKED) {
         answers[position] = ASKED;
         peers.add(voters.current().get(position));
       }

@@ -8,6 +8,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 public final class BarrierRoundScheduler {
   private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
 
-  private static final int HEDGE_MULTIPLE_OF_MEDIAN = 4;
+  private static final int HEDGE_MULTIPLE_OF_MEDIAN = 2;
+  private static final long MAX_FAST_ANSWER_NANOS = Duration.ofMillis(1).toNanos();
+  private static final int MAX_INTERVALS_BETWEEN_CONSECUTIVE_ROUNDS = 3;
   private static final Duration CHECK_INTERVAL = Duration.ofNanos(MIN_HEDGE_DELAY_NANOS);
 
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
-  private static final int MAX_RATIO_TO_PREFERRED_PEER = 2;
+  private static final int MAX_RATIO_TO_FAST_PEER = 2;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -52,7 +56,7 @@ public final class BarrierRoundScheduler {
   private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
   private long activationCount;
 
-  private final MedianEstimator answerTime = new MedianEstimator();
+  private final MedianEstimator answerTime = new MedianEstimator(MedianEstimator.MIN_NANOS);
   private final Map<NodeId, MedianEstimator> answerTimesByPeer = new ConcurrentHashMap<>();
 
   public BarrierRoundScheduler(
@@ -77,18 +81,29 @@ public final class BarrierRoundScheduler {
     return timerExecutor.getMonotonicNanos();
   }
 
-  /**
-   * Returns whether a hedge would wait longer than its minimum delay. A voter then asks all its
-   * peers at once, and the fastest majority passes the round.
-   */
+  /** Returns whether waiting for a hedge would delay a round by much. */
   boolean isNetworkSlow() {
-    return computeHedgeDelayNanos() > MIN_HEDGE_DELAY_NANOS;
+    return answerTime.getMedianNanos() > MAX_FAST_ANSWER_NANOS;
   }
 
-  /** Returns whether {@code peer} would rarely answer before {@code preferredPeer}. */
-  boolean isMuchSlower(NodeId peer, NodeId preferredPeer) {
-    return getAnswerTime(peer).getMedianNanos()
-        > MAX_RATIO_TO_PREFERRED_PEER * getAnswerTime(preferredPeer).getMedianNanos();
+  /**
+   * Returns whether a round that starts {@code gapNanos} after the last one can serve as its hedge.
+   */
+  boolean areRoundsConsecutive(long gapNanos) {
+    return gapNanos < MAX_INTERVALS_BETWEEN_CONSECUTIVE_ROUNDS * maxIntervalNanos;
+  }
+
+  /** Returns the fastest {@code minCount} of {@code peers}, and those that are not much slower. */
+  List<NodeId> selectFastPeers(List<NodeId> peers, int minCount) {
+    // Read once, because the medians change concurrently.
+    long[] medians =
+        peers.stream().mapToLong(peer -> getAnswerTime(peer).getMedianNanos()).toArray();
+    long maxNanos =
+        MAX_RATIO_TO_FAST_PEER * Arrays.stream(medians).sorted().limit(minCount).max().orElse(0);
+    return IntStream.range(0, medians.length)
+        .filter(i -> medians[i] <= maxNanos)
+        .mapToObj(peers::get)
+        .toList();
   }
 
   /** Calls {@link LeaderlessBarrier#startRound}, now or within the round interval. */
@@ -120,7 +135,7 @@ public final class BarrierRoundScheduler {
 
   /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
   private long computeLearnerIntervalNanos() {
-    return maxIntervalNanos + Math.min(answerTime.getMedianNanos(), 2 * maxIntervalNanos);
+    return Math.clamp(answerTime.getMedianNanos(), maxIntervalNanos, 2 * maxIntervalNanos);
   }
 
   private void startRounds() {
@@ -190,7 +205,8 @@ public final class BarrierRoundScheduler {
   }
 
   private MedianEstimator getAnswerTime(NodeId peer) {
-    return answerTimesByPeer.computeIfAbsent(peer, _ -> new MedianEstimator());
+    return answerTimesByPeer.computeIfAbsent(
+        peer, _ -> new MedianEstimator(answerTime.getMedianNanos()));
   }
 
   private void sendQuestions(List<Question> questions) {
@@ -216,6 +232,8 @@ public final class BarrierRoundScheduler {
                 long answerNanos = timerExecutor.getMonotonicNanos() - sendNanos;
                 answerTime.recordDuration(answerNanos);
                 getAnswerTime(peer).recordDuration(answerNanos);
+              } else {
+                getAnswerTime(peer).recordDuration(LeaderlessBarrier.TIMEOUT.toNanos());
               }
               List<Question> furtherQuestions = new ArrayList<>();
               for (int i = 0; i < questions.size(); i++) {

@@ -10,6 +10,7 @@ import com.kavra.search.replication.group.state.GroupMessages;
 import com.kavra.search.replication.group.state.PublishedState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * share a voter, so the replica then has every acknowledged entry (I5).
  *
  * <p>A reader never joins a round that was already sent. On a fast network a round asks just enough
- * peers, and the rest only if those fail or are slow. On a slow one a voter asks all but the much
- * slower ones. It starts again if the voters change while it waits.
+ * peers, and the rest only if those fail or are slow. On a slow one, see {@link
+ * #selectPeersOnSlowNetwork}. It starts again if the voters change while it waits.
  *
  * <p>Thread-safe. Futures are completed, and messages sent, outside the lock.
  */
@@ -64,7 +65,8 @@ public final class LeaderlessBarrier implements ReadBarrier {
   private int lastWaiterCount;
   private boolean isStartDeferred;
   private @Nullable NodeId preferredPeer;
-  private long slowRoundCount;
+  private int slowRoundCount;
+  private long lastStartNanos;
   private long stalledIndex = -1;
   private long stalledSinceNanos;
 
@@ -80,6 +82,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
     this.localNode = localNode;
     this.publishedState = publishedState;
     this.scheduler = scheduler;
+    lastStartNanos = scheduler.getMonotonicNanos();
   }
 
   GroupId getGroupId() {
@@ -145,7 +148,12 @@ public final class LeaderlessBarrier implements ReadBarrier {
       unsentWaiterCount = 0;
       rounds.add(round);
       scheduler.getPhaseTimes().recordDuration(Phase.BARRIER_START, nowNanos - unsentStartNanos);
-      List<NodeId> peers = selectPeers(round);
+      List<NodeId> peers =
+          scheduler.isNetworkSlow()
+              ? selectPeersOnSlowNetwork(
+                  round, scheduler.areRoundsConsecutive(nowNanos - lastStartNanos))
+              : round.selectFirstPeers(preferredPeer);
+      lastStartNanos = nowNanos;
       addQuestions(round, peers, questions);
       needsNoPeer = peers.isEmpty();
     }
@@ -223,15 +231,23 @@ public final class LeaderlessBarrier implements ReadBarrier {
     return hasRounds || hasDeferredRound;
   }
 
-  /** The few voters answer every learner, which therefore never asks more than it needs. */
-  private List<NodeId> selectPeers(BarrierRound round) {
-    NodeId preferred = preferredPeer;
-    List<NodeId> peers = round.selectFirstPeers(preferred);
-    if (scheduler.isNetworkSlow() && round.getVoters().current().contains(localNode)) {
-      boolean isProbe = ++slowRoundCount % ROUNDS_PER_PROBE == 0;
-      peers.addAll(
-          round.selectRemainingPeers(
-              peer -> isProbe || preferred == null || !scheduler.isMuchSlower(peer, preferred)));
+  /**
+   * Consecutive rounds ask the peers in turn, so that each round is the hedge of the previous one.
+   * A voter's round that no other follows soon asks them all. A learner's does not, because the few
+   * voters answer every learner.
+   */
+  private List<NodeId> selectPeersOnSlowNetwork(BarrierRound round, boolean isUnderLoad) {
+    List<NodeId> allPeers = round.listPeers();
+    int requiredCount = round.getRequiredPeerCount();
+    List<NodeId> fastPeers = scheduler.selectFastPeers(allPeers, requiredCount);
+    slowRoundCount++;
+    List<NodeId> peers = new ArrayList<>(fastPeers);
+    if (isUnderLoad || !round.getVoters().current().contains(localNode)) {
+      Collections.rotate(peers, slowRoundCount);
+      peers.subList(requiredCount, peers.size()).clear();
+    }
+    if (slowRoundCount % ROUNDS_PER_PROBE == 0) {
+      allPeers.stream().filter(peer -> !fastPeers.contains(peer)).forEach(peers::add);
     }
     return peers;
   }
@@ -254,6 +270,9 @@ public final class LeaderlessBarrier implements ReadBarrier {
 
   private void addQuestions(BarrierRound round, List<NodeId> peers, List<Question> questions) {
     for (NodeId peer : peers) {
+      rounds
+          .subList(0, rounds.indexOf(round) + 1)
+          .forEach(servedRound -> servedRound.markAsked(peer));
       questions.add(new Question(this, round, peer));
     }
   }

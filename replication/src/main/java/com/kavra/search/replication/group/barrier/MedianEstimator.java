@@ -11,7 +11,14 @@ final class MedianEstimator {
   private static final long MAX_NANOS = Duration.ofMillis(25).toNanos();
   private static final int STEP_DIVISOR = 32;
 
-  private volatile long medianNanos = MIN_NANOS;
+  /** A duration that differs from the median by this factor moves it by as many steps. */
+  private static final int OUTLIER_FACTOR = 4;
+
+  private volatile long medianNanos;
+
+  MedianEstimator(long initialNanos) {
+    medianNanos = initialNanos;
+  }
 
   long getMedianNanos() {
     return medianNanos;
@@ -19,7 +26,12 @@ final class MedianEstimator {
 
   void recordDuration(long nanos) {
     long currentNanos = medianNanos;
-    long stepNanos = Long.signum(nanos - currentNanos) * (currentNanos / STEP_DIVISOR);
+    boolean isOutlier =
+        Math.max(nanos, currentNanos) > OUTLIER_FACTOR * Math.min(nanos, currentNanos);
+    long stepNanos =
+        Long.signum(nanos - currentNanos)
+            * (isOutlier ? OUTLIER_FACTOR : 1)
+            * (currentNanos / STEP_DIVISOR);
     medianNanos = Math.clamp(currentNanos + stepNanos, MIN_NANOS, MAX_NANOS);
   }
 }
