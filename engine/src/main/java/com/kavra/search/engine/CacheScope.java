@@ -15,4 +15,12 @@ public interface CacheScope {
    * snapshot has it. It replaces the warmer of an equal {@code key}, and may be dropped.
    */
   default void putWarmer(Object key, Consumer<Leaf> warmer) {}
+
+  /**
+   * Runs {@code task} while the files of this scope's leaf stay open, for a caller without a
+   * snapshot. Returns false, without running it, if the leaf has been replaced or closed.
+   */
+  default boolean tryRunWhileOpen(Runnable task) {
+    return false;
+  }
 }

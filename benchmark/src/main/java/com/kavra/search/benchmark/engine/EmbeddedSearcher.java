@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -44,7 +45,8 @@ final class EmbeddedSearcher {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final SearchCache cache = SearchCache.createDefault();
+  private final LongAdder buildNanos = new LongAdder();
+  private final SearchCache cache = SearchCache.createDefault(this::submitBuild);
   private final LeafSearcher searcher = new LeafSearcher(cache);
   private final Map<StatisticsKey, Long> statistics = new HashMap<>();
 
@@ -72,6 +74,21 @@ final class EmbeddedSearcher {
 
   SearchCache.Statistics getCacheStatistics() {
     return cache.getStatistics();
+  }
+
+  /** Returns the CPU time of the cache's background builds since the last call. */
+  long takeBuildNanos() {
+    return buildNanos.sumThenReset();
+  }
+
+  private void submitBuild(Runnable slice) {
+    ForkJoinPool.commonPool()
+        .execute(
+            () -> {
+              long startNanos = THREADS.getCurrentThreadCpuTime();
+              slice.run();
+              buildNanos.add(THREADS.getCurrentThreadCpuTime() - startNanos);
+            });
   }
 
   ExecutorCounters getExecutorCounters() {

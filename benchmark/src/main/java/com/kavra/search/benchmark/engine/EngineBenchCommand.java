@@ -164,7 +164,7 @@ public sealed class EngineBenchCommand implements Callable<Integer> permits Shar
     output.printf(
         Locale.ROOT,
         "Round %d: answer hash %016x, postings hits %s, ranking hits %s, cache %d MiB, leaves %s,"
-            + " %s of them without the general executor%n%s%n",
+            + " %s of them without the general executor, %.1f CPU s of background builds%n%s%n",
         round,
         searcher.getAnswerHash(),
         formatHitRate(after.hitCount() - before.hitCount(), after.missCount() - before.missCount()),
@@ -176,6 +176,7 @@ public sealed class EngineBenchCommand implements Callable<Integer> permits Shar
         formatHitRate(
             searcher.getExecutorCounters().flatLeaves().sumThenReset(),
             searcher.getExecutorCounters().generalLeaves().sumThenReset()),
+        (double) searcher.takeBuildNanos() / 1e9,
         timings.formatTable(round == roundCount));
     output.flush();
   }

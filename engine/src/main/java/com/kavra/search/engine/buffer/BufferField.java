@@ -2,7 +2,7 @@ package com.kavra.search.engine.buffer;
 
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.forward.RowSource;
-import com.kavra.search.engine.forward.TermRelation;
+import com.kavra.search.engine.forward.Signatures;
 import com.kavra.search.engine.forward.TokenRowWriter;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.leaf.ByteStringTable;
@@ -116,11 +116,7 @@ public final class BufferField implements FieldLengths {
     return entries.get();
   }
 
-  /**
-   * Returns, for each document that has a row, a Bloom filter of the terms with an id in the rows
-   * that it {@linkplain TermRelation#CONTAINS contains} and {@linkplain TermRelation#REPEATS
-   * repeats}.
-   */
+  /** Returns the {@linkplain Signatures signature} of each document that has a row. */
   public long[] getSignatures() {
     return signatures;
   }
@@ -276,6 +272,11 @@ public final class BufferField implements FieldLengths {
         }
       }
     }
+    for (int document = 0; document < documentCount; document++) {
+      if (get(document) != MISSING) {
+        setSignature(document);
+      }
+    }
     newestTail = new UnindexedTail(documentCount, 0);
     tail = newestTail;
   }
@@ -286,6 +287,7 @@ public final class BufferField implements FieldLengths {
     for (int i = range.start(); i < range.end() && rows != null; i++) {
       setRowTerm(document, tokens.getPosition(i), tokens.getTerms().getId(i));
     }
+    setSignature(document);
   }
 
   private void appendRow(int document, long positionCount, int length) {
@@ -301,17 +303,19 @@ public final class BufferField implements FieldLengths {
 
   private void setRowTerm(int document, int position, int termId) {
     TokenRowWriter writer = rows;
-    if (writer == null || termId >= TokenRows.MAX_TERM_COUNT) {
-      return;
-    }
-    if (!writer.trySetTerm(document, position, termId)) {
+    if (writer != null
+        && termId < TokenRows.MAX_TERM_COUNT
+        && !writer.trySetTerm(document, position, termId)) {
       rows = null;
-      return;
     }
-    long[] current = signatures;
-    long bits = TermRelation.CONTAINS.computeSignature(termId);
-    current[document] |=
-        (current[document] & bits) == bits ? TermRelation.REPEATS.computeSignature(termId) : bits;
+  }
+
+  /** Follows the last term of the row of {@code document}. */
+  private void setSignature(int document) {
+    TokenRowWriter writer = rows;
+    if (writer != null) {
+      signatures[document] = writer.computeSignature(document);
+    }
   }
 
   private void setLength(int document, int length) {

@@ -70,6 +70,13 @@ public final class TokenRowWriter {
     return true;
   }
 
+  /** Returns the {@linkplain Signatures signature} of {@code document}, whose row is complete. */
+  public long computeSignature(int document) {
+    int[] current = addresses;
+    int start = current[document];
+    return Signatures.computeSignature(rows, start, (current[document + 1] - start) / LANE_BYTES);
+  }
+
   /** Returns a reader of the rows that have been appended. */
   public RowSource openRows() {
     return new BufferedRows(rowCount, addresses, rows);

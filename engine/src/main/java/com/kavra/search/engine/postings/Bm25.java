@@ -26,8 +26,12 @@ public final class Bm25 {
   private final float averageLength;
   private final float[] inverseNorms = new float[DECODED_LENGTHS.length];
 
-  /** By frequency less 1 and then length code, the score of a weight of 1. */
-  private final float[] unitScores = new float[TABULATED_FREQUENCY_COUNT * TABULATED_NORM_COUNT];
+  /**
+   * By frequency less 1 and then length code, the score of a weight of 1. The last row has its
+   * limit, for any frequency.
+   */
+  private final float[] unitScores =
+      new float[(TABULATED_FREQUENCY_COUNT + 1) * TABULATED_NORM_COUNT];
 
   /** Creates the function for a field with these totals, which may be 0 while statistics lag. */
   public Bm25(long documentCount, long tokenCount) {
@@ -50,8 +54,16 @@ public final class Bm25 {
     for (int i = 0; i < unitScores.length; i++) {
       int frequency = i / TABULATED_NORM_COUNT + 1;
       unitScores[i] =
-          computeScore(1, computeSaturation((float) frequency, i % TABULATED_NORM_COUNT));
+          frequency > TABULATED_FREQUENCY_COUNT
+              ? 1
+              : computeScore(1, computeSaturation((float) frequency, i % TABULATED_NORM_COUNT));
     }
+  }
+
+  /** Returns at least {@link #getUnitScore}, without a branch. {@code frequency} is positive. */
+  public float getUnitScoreLimit(int frequency, int norm) {
+    int row = Math.min(frequency - 1, TABULATED_FREQUENCY_COUNT);
+    return unitScores[row * TABULATED_NORM_COUNT + Math.min(norm, TABULATED_NORM_COUNT - 1)];
   }
 
   /** Returns the score of a weight of 1, which for a short field needs no division. */

@@ -27,11 +27,13 @@ import com.kavra.search.model.search.SearchRequestParser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -125,7 +127,9 @@ class FlatSearchTest {
   @TempDir private Path directory;
 
   private final Map<String, NaiveDocument> documents = new LinkedHashMap<>();
-  private final LeafSearcher flat = new LeafSearcher(new SearchCache(1L << 29));
+  private final Queue<Runnable> backgroundBuilds = new ArrayDeque<>();
+  private final SearchCache flatCache = new SearchCache(1L << 29, backgroundBuilds::add);
+  private final LeafSearcher flat = new LeafSearcher(flatCache);
   private final LeafSearcher general = LeafSearcher.createGeneral(new SearchCache(1L << 26));
   private final List<String> titles = new ArrayList<>();
   private SplittableRandom random;
@@ -228,6 +232,50 @@ class FlatSearchTest {
     assertThat(flat.getCounters().generalLeaves().sum()).isLessThan(10);
   }
 
+  /** After a few sorts of some words, the first sort of another word finds its sorted lead. */
+  @Test
+  void backgroundBuildSortsWordsThatWereNotSearched() throws IOException {
+    random = new SplittableRandom(5);
+    try (SearchFixture fixture =
+        SearchFixture.createWithCooccurrences(
+            directory, "{\"title\": {\"type\": \"text\"}, \"price\": {\"type\": \"long\"}}")) {
+      String[] sources = new String[17_000];
+      for (int number = 0; number < sources.length; number++) {
+        String title = "small%d large%d".formatted(number % 50, number % 2);
+        sources[number] =
+            "{\"title\": \"%s\", \"price\": %d}".formatted(title, random.nextInt(1000));
+      }
+      fixture.addDocuments(sources);
+      fixture.finishLoad();
+      for (int word = 0; word < 50; word++) {
+        checkSortOfWord("small" + word, fixture);
+      }
+      assertThat(flatCache.hasBackgroundBuilds()).isTrue();
+      while (!backgroundBuilds.isEmpty()) {
+        backgroundBuilds.remove().run();
+      }
+      flat.getCounters().generalLeaves().reset();
+
+      checkSortOfWord("large1", fixture);
+
+      assertThat(flat.getCounters().generalLeaves().sum()).isZero();
+    }
+  }
+
+  private void checkSortOfWord(String word, SearchFixture fixture) {
+    String json =
+        "{\"query\": {\"match\": {\"title\": \"%s\"}}, \"sort\": [\"price\"]}".formatted(word);
+    CompiledSearch search =
+        CompiledSearch.compile(
+            SearchRequestParser.parse(json.getBytes(UTF_8)), INDEX_ID, fixture.getSchema(), 0);
+    SearchScope scope = new SearchScope(SearchScope.ALL_PARTITIONS, -1, true);
+    EngineSnapshot snapshot = fixture.createSnapshot();
+    assertThat(flat.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits())
+        .isEqualTo(
+            general.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits());
+    snapshot.release();
+  }
+
   @Tag("long")
   @ParameterizedTest
   @MethodSource("com.kavra.search.engine.search.SearchPropertyTest#listLongSeeds")
@@ -260,6 +308,10 @@ class FlatSearchTest {
         applyWrites(harness, idCount / 4);
       }
     }
+    while (!backgroundBuilds.isEmpty()) {
+      backgroundBuilds.remove().run();
+    }
+    assertThat(flatCache.hasBackgroundBuilds()).isFalse();
     ExecutorCounters counters = flat.getCounters();
     assertThat(counters.flatLeaves().sum()).isGreaterThan(2 * counters.generalLeaves().sum());
     assertThat(general.getCounters().flatLeaves().sum()).isZero();
@@ -282,6 +334,10 @@ class FlatSearchTest {
       for (int i = 0; i < 20; i++) {
         applyWrites(harness, i % 2 == 0 ? 0 : idCount > 10_000 ? 6 : 1);
         checkPages(generateRequest(), new Check(snapshot, model, origin));
+        // Searches run before, during and after each build, and some builds outlast their leaf.
+        if (!backgroundBuilds.isEmpty() && random.nextInt(20) == 0) {
+          backgroundBuilds.remove().run();
+        }
       }
       snapshot.release();
     }

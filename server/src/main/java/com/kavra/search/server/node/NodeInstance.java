@@ -131,7 +131,7 @@ final class NodeInstance implements Closeable {
     updateCompatibility.accept(directory.getInitialMap());
     FencedTransport transport = new FencedTransport(sockets);
 
-    SearchCache cache = SearchCache.createDefault();
+    SearchCache cache = SearchCache.createDefault(scheduler.getBackgroundExecutor());
     HeapAccounts heap = scheduler.getHeapAccounts();
     heap.registerCache(cache::getUsedBytes, cache::limitCapacity);
     closer.register(heap.installAsCurrent());

@@ -116,6 +116,24 @@ public final class CooccurrenceIndex {
   }
 
   /**
+   * Returns the positions that have the term with {@code termNumber}, which is below the lead's.
+   */
+  public PositionSet openPositions(int termNumber) {
+    return termTable == null
+        ? openSet(null, termNumber, directory.get(termNumber))
+        : openSet(termTable, termNumber);
+  }
+
+  /**
+   * Returns whether the subsets are stored for a term that {@code positionCount} positions have.
+   */
+  public boolean hasSubsets(int positionCount) {
+    return termTable != null
+        && location.size >= MIN_EXTENDED_SIZE
+        && positionCount >= MIN_SUBDIVIDED_SIZE;
+  }
+
+  /**
    * Returns the positions that have each term of {@code termNumbers}, which are below the lead's.
    */
   public PositionSet[] openPositions(int[] termNumbers, Scratch scratch) {

@@ -21,7 +21,7 @@ public final class ScoreClass {
   static final int COUNT = 1 << (2 * FREQUENCY_BITS + NORM_BITS);
 
   /** The weight of the other terms of a typical search, relative to that of its rarest. */
-  private static final float OTHER_WEIGHT = 0.4f;
+  public static final float OTHER_WEIGHT = 0.4f;
 
   private ScoreClass() {}
 

@@ -197,9 +197,15 @@ public record CheckedFile(
     }
     byte[] copy = target.resetBuffer(length);
     long state = Checksums.createState(seed, offset);
-    for (int i = 0; i < length; i += Long.BYTES) {
-      long word = Checksums.truncateWord(bytes.get(LONG, offset + i), length - i);
+    int lastOffset = (length - 1) & -Long.BYTES;
+    for (int i = 0; i < lastOffset; i += Long.BYTES) {
+      long word = bytes.get(LONG, offset + i);
       BitUtil.VH_LE_LONG.set(copy, i, word);
+      state = Checksums.addWord(state, word);
+    }
+    if (length > 0) {
+      long word = Checksums.truncateWord(bytes.get(LONG, offset + lastOffset), length - lastOffset);
+      BitUtil.VH_LE_LONG.set(copy, lastOffset, word);
       state = Checksums.addWord(state, word);
     }
     if (Checksums.finishChecksum(state, length) != bytes.get(INT, offset + length)) {

@@ -21,7 +21,10 @@ public final class CacheSession {
   private final ClassToInstanceMap<Object> taskValues = MutableClassToInstanceMap.create();
   private int keyCount;
 
-  /** Creates a session. Only a {@link CacheWarmer} has no {@code snapshot}. */
+  /**
+   * Creates a session. Only a {@link CacheWarmer} and a {@link BackgroundBuild} have no {@code
+   * snapshot}.
+   */
   public CacheSession(SearchCache cache, @Nullable EngineSnapshot snapshot) {
     this.cache = cache;
     this.snapshot = snapshot;

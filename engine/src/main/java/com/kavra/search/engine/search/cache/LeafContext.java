@@ -102,6 +102,11 @@ public final class LeafContext {
     return session.getCache().hasRoomToExtendBuiltValue(byteCount);
   }
 
+  /** Like {@link #hasRoomToExtendBuiltValue}, for additions that no search has asked for yet. */
+  public boolean hasRoomToPrebuild() {
+    return session.getCache().hasRoomToPrebuild();
+  }
+
   /**
    * Caches a value that searches can do without, and that takes so long to build that ordinary
    * values must not evict it. It replaces the previous value of {@code key}.
@@ -185,6 +190,10 @@ public final class LeafContext {
 
   public EngineSnapshot getSnapshot() {
     return session.getSnapshot();
+  }
+
+  SearchCache getCache() {
+    return session.getCache();
   }
 
   public Leaf getLeaf() {

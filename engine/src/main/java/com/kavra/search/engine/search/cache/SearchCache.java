@@ -7,6 +7,9 @@ import com.kavra.search.engine.CacheScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -31,10 +34,17 @@ public final class SearchCache {
   /** Built values take at most this multiple of the capacity, however much heap is free. */
   private static final double MAX_BUILT_MULTIPLE = 2.5;
 
+  private static final Executor NO_EXECUTOR =
+      _ -> {
+        throw new RejectedExecutionException("the cache has no buildExecutor");
+      };
+
   private final long capacityBytes;
   private final CachePool textPool;
   private final CachePool fieldPool;
   private final RepeatDetector repeats;
+  private final Executor buildExecutor;
+  private final AtomicInteger backgroundBuildCount = new AtomicInteger();
   private final ConcurrentMap<SharedBuilds.Key, CompletableFuture<LeafValue>> runningBuilds =
       new ConcurrentHashMap<>();
   private final LookupCounter postingsLookups = new LookupCounter();
@@ -69,6 +79,12 @@ public final class SearchCache {
 
   /** Creates a cache of at most {@code capacityBytes}; with 0 it stores nothing. */
   public SearchCache(long capacityBytes) {
+    this(capacityBytes, NO_EXECUTOR);
+  }
+
+  /** Creates a cache whose {@link BackgroundBuild}s run on {@code buildExecutor}. */
+  public SearchCache(long capacityBytes, Executor buildExecutor) {
+    this.buildExecutor = buildExecutor;
     checkArgument(capacityBytes >= 0, "capacityBytes must not be negative, got %s", capacityBytes);
     long textBytes = capacityBytes / INVERSE_TEXT_SHARE;
     this.capacityBytes = capacityBytes;
@@ -80,7 +96,13 @@ public final class SearchCache {
 
   /** Creates a cache of {@link #CAPACITY_PROPERTY} bytes, by default a sixth of the heap. */
   public static SearchCache createDefault() {
-    return new SearchCache(Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 6));
+    return createDefault(NO_EXECUTOR);
+  }
+
+  /** Like {@link #createDefault()}, with {@link BackgroundBuild}s on {@code buildExecutor}. */
+  public static SearchCache createDefault(Executor buildExecutor) {
+    return new SearchCache(
+        Long.getLong(CAPACITY_PROPERTY, Runtime.getRuntime().maxMemory() / 6), buildExecutor);
   }
 
   /**
@@ -124,6 +146,24 @@ public final class SearchCache {
    */
   boolean hasRoomToExtendBuiltValue(long byteCount) {
     return hasRoomForBuiltValue(byteCount + maxOptionalBuiltBytes / 8);
+  }
+
+  /** Returns whether a {@link BackgroundBuild} leaves enough room for what searches ask for. */
+  boolean hasRoomToPrebuild() {
+    return hasRoomForBuiltValue(maxOptionalBuiltBytes / 5 * 2);
+  }
+
+  /** Returns whether searches are slower than they will be once some background builds end. */
+  public boolean hasBackgroundBuilds() {
+    return backgroundBuildCount.get() > 0;
+  }
+
+  void addBackgroundBuilds(int count) {
+    backgroundBuildCount.addAndGet(count);
+  }
+
+  Executor getBuildExecutor() {
+    return buildExecutor;
   }
 
   /** Returns the pool that holds the values of {@code key}. */

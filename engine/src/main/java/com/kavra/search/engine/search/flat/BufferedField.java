@@ -39,6 +39,14 @@ record BufferedField(BufferField field, RowSource rows, int documentCount) imple
   }
 
   @Override
+  public void gatherSignatures(int[] documents, int count, long[] signatures, LeafContext context) {
+    long[] allSignatures = field.getSignatures();
+    for (int i = 0; i < count; i++) {
+      signatures[i] = allSignatures[documents[i]];
+    }
+  }
+
+  @Override
   public int estimateDocumentCount(int termId) {
     return Math.max(1, field.estimateOccurrenceCount(termId));
   }
@@ -50,7 +58,9 @@ record BufferedField(BufferField field, RowSource rows, int documentCount) imple
       return null;
     }
     IntsRef occurrences = field.listOccurrenceDocuments(termId, documentCount);
-    int count = new SignatureScan(field, clause, rank).retainCandidates(occurrences, minScore);
+    int count =
+        new SignatureScan(field.getSignatures(), clause, rank)
+            .retainCandidates(occurrences, minScore);
     return HeapLead.createUnindexed(occurrences.ints, count);
   }
 }

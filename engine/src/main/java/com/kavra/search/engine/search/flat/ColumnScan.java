@@ -200,6 +200,7 @@ final class ColumnScan {
       table.recordMiss(
           SortedLeadTable.ALL_DOCUMENTS,
           selectCoverage(),
+          isDescending(),
           Math.max(LEAF_WALK_SAVING_NANOS, ROW_NANOS * (float) maxCount),
           context);
       return false;
@@ -226,13 +227,18 @@ final class ColumnScan {
       if (hasWalk && 2 * entryCount > (float) SortedLeadBuilder.computeCapacity(size, coverage)) {
         coverage = Coverage.ALL;
       }
-      table.recordMiss(clause.getTermId(rank), coverage, spentNanos - walkNanos, context);
+      table.recordMiss(
+          clause.getTermId(rank), coverage, isDescending(), spentNanos - walkNanos, context);
     }
+  }
+
+  private boolean isDescending() {
+    return order != null && order.sort().isDescending();
   }
 
   private Coverage selectCoverage() {
     if (order != null && order.startsAtExtreme(collector)) {
-      return order.sort().isDescending() ? Coverage.HIGHEST : Coverage.LOWEST;
+      return isDescending() ? Coverage.HIGHEST : Coverage.LOWEST;
     }
     if (table != null) {
       table.recordInnerStart();

@@ -6,6 +6,7 @@ import com.kavra.search.engine.search.sort.HitCollector;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes each document of one leaf to another collector at most once. Several leads can propose a
@@ -15,10 +16,14 @@ final class DistinctCollector implements HitCollector {
   /** The documents that the set takes between two reservations. */
   private static final int RESERVED_DOCUMENT_COUNT = 1024;
 
+  private static final int EXPECTED_DOCUMENT_COUNT = 40;
   private static final long BYTES_PER_DOCUMENT = 16;
 
   private final HitCollector target;
-  private final IntOpenHashSet collectedDocuments = new IntOpenHashSet();
+
+  /** Null until a document is collected, which in most small leaves none is. */
+  private @Nullable IntOpenHashSet collectedDocuments;
+
   private boolean isRecording = true;
 
   DistinctCollector(HitCollector target) {
@@ -28,7 +33,7 @@ final class DistinctCollector implements HitCollector {
   /** Returns the collector for the general executor, which itself proposes no document twice. */
   HitCollector getRemainderCollector() {
     isRecording = false;
-    return collectedDocuments.isEmpty() ? target : this;
+    return collectedDocuments == null ? target : this;
   }
 
   @Override
@@ -46,6 +51,9 @@ final class DistinctCollector implements HitCollector {
   }
 
   private boolean isFirstVisit(int document) {
+    if (collectedDocuments == null) {
+      collectedDocuments = new IntOpenHashSet(EXPECTED_DOCUMENT_COUNT);
+    }
     if (!isRecording) {
       return !collectedDocuments.contains(document);
     }

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.forward.RowSource;
+import com.kavra.search.engine.forward.Signatures;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.search.cache.LeafContext;
 import org.apache.lucene.util.BytesRef;
@@ -18,6 +19,12 @@ sealed interface FieldIndex permits SegmentField, BufferedField {
    * only its postings tell which documents have it.
    */
   int findTermId(BytesRef term);
+
+  /**
+   * Sets {@code signatures[i]} to the {@linkplain Signatures signature} of {@code documents[i]},
+   * for up to a batch of documents that have the field.
+   */
+  void gatherSignatures(int[] documents, int count, long[] signatures, LeafContext context);
 
   /** Returns about the number of documents that have a term, and at least 1. */
   int estimateDocumentCount(int termId);

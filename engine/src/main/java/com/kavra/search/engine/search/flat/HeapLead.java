@@ -1,25 +1,26 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
-import com.kavra.search.engine.forward.TokenRows;
+import com.kavra.search.engine.forward.Signatures;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lead on the heap, for a term without a co-occurrence index. Each position has a 64-bit Bloom
- * filter of the more frequent terms of its document, its <em>signature</em>. Signatures are stored
- * transposed, in one bitmap for each of their bits, so a set is the intersection of two bitmaps.
+ * A lead on the heap, for a term without a co-occurrence index. It has the Bloom filters of the
+ * {@linkplain Signatures signatures} of its documents transposed, in one bitmap for each of their
+ * bits, so a set is the intersection of three bitmaps.
  */
 final class HeapLead extends Lead {
-  private static final int OVERHEAD_BYTES = 96;
+  private static final int OVERHEAD_BYTES = 112;
   private static final int MAX_RUN_COUNT = 256;
-  private static final float WORD_NANOS = 0.5f;
+  private static final float WORD_NANOS = 1;
+
+  private static final int[] UNBOUNDED_CLASSES = {
+    packClass(UNBOUNDED_FREQUENCY, UNBOUNDED_FREQUENCY, /* norm= */ 0)
+  };
+  private static final long[] NO_SLICES = {};
 
   private final int[] documents;
-
-  /** The terms with a lower id are listed. */
-  private final int leadId;
 
   /** The bitmap of signature bit b starts at b times the words of a bitmap. */
   private final long[] slices;
@@ -27,12 +28,14 @@ final class HeapLead extends Lead {
   private final class SignatureFilter implements PositionFilter {
     private final int firstOffset;
     private final int secondOffset;
+    private final int thirdOffset;
     private int memberCount = -1;
 
     SignatureFilter(long bits) {
       int wordCount = DocumentSet.countWords(size);
       firstOffset = Long.numberOfTrailingZeros(bits) * wordCount;
-      secondOffset = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits)) * wordCount;
+      secondOffset = Long.numberOfTrailingZeros(bits & (bits - 1)) * wordCount;
+      thirdOffset = (Long.SIZE - 1 - Long.numberOfLeadingZeros(bits)) * wordCount;
     }
 
     @Override
@@ -40,7 +43,9 @@ final class HeapLead extends Lead {
       if (memberCount < 0) {
         int count = 0;
         for (int i = 0, wordCount = DocumentSet.countWords(size); i < wordCount; i++) {
-          count += Long.bitCount(slices[firstOffset + i] & slices[secondOffset + i]);
+          count +=
+              Long.bitCount(
+                  slices[firstOffset + i] & slices[secondOffset + i] & slices[thirdOffset + i]);
         }
         memberCount = count;
       }
@@ -56,16 +61,16 @@ final class HeapLead extends Lead {
     public void fillWords(int start, int end, long[] words) {
       int first = firstOffset + start / Long.SIZE;
       int second = secondOffset + start / Long.SIZE;
+      int third = thirdOffset + start / Long.SIZE;
       for (int i = 0, wordCount = DocumentSet.countWords(end - start); i < wordCount; i++) {
-        words[i] = slices[first + i] & slices[second + i];
+        words[i] = slices[first + i] & slices[second + i] & slices[third + i];
       }
     }
   }
 
-  HeapLead(int[] documents, int size, int[] runs, int leadId, long[] slices) {
-    super(size, runs);
+  HeapLead(int[] documents, int size, int[] runClasses, int[] runEnds, long[] slices) {
+    super(size, runClasses, runEnds);
     this.documents = documents;
-    this.leadId = leadId;
     this.slices = slices;
   }
 
@@ -73,33 +78,31 @@ final class HeapLead extends Lead {
    * Returns a lead of the first {@code size} of {@code documents} that bounds and lists nothing.
    */
   static HeapLead createUnindexed(int[] documents, int size) {
-    int[] runs = {packClass(UNBOUNDED_FREQUENCY, UNBOUNDED_FREQUENCY, /* norm= */ 0), size};
-    return new HeapLead(documents, size, runs, /* leadId= */ 0, new long[0]);
+    return new HeapLead(documents, size, UNBOUNDED_CLASSES, new int[] {size}, NO_SLICES);
   }
 
   static long estimateMemoryBytes(int size) {
     return OVERHEAD_BYTES
         + (long) size * Integer.BYTES
-        + (long) DocumentSet.countWords(size) * Long.SIZE * Long.BYTES
+        + (long) DocumentSet.countWords(size) * Signatures.FILTER_BITS * Long.BYTES
         + 2L * Math.min(size, MAX_RUN_COUNT) * Integer.BYTES;
-  }
-
-  boolean isIndexed() {
-    return slices.length > 0;
   }
 
   @Override
   boolean listsTerm(int termId) {
-    return termId >= 0 && termId < leadId;
+    return termId >= 0 && slices.length > 0;
   }
 
   @Override
-  @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch) {
-    // The rows do not tell the neighbours of a lead without an id.
-    boolean isAdjacency = relation != TermRelation.CONTAINS && relation != TermRelation.REPEATS;
-    return isAdjacency && leadId == TokenRows.MAX_TERM_COUNT
-        ? null
-        : new SignatureFilter(relation.computeSignature(termId));
+  PositionFilter openSet(int termId) {
+    return new SignatureFilter(Signatures.getContainsBits(termId));
+  }
+
+  @Override
+  @Nullable PositionFilter openSubset(int termId, PositionFilter termSet, TermRelation relation) {
+    return relation == TermRelation.REPEATS
+        ? new SignatureFilter(Signatures.getRepeatBits(termId))
+        : null;
   }
 
   @Override

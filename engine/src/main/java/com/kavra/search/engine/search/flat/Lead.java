@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +17,11 @@ abstract sealed class Lead permits StoredLead, HeapLead {
 
   final int size;
 
-  /** For each run, its {@linkplain #packClass class} and its end position. */
-  final int[] runs;
+  /** By run, its {@linkplain #packClass class}. */
+  final int[] runClasses;
+
+  /** By run, the position after its last. */
+  final int[] runEnds;
 
   /**
    * The first position of the longest run. Its documents ascend and lie closest together, so
@@ -27,19 +29,22 @@ abstract sealed class Lead permits StoredLead, HeapLead {
    */
   final int densestPosition;
 
-  Lead(int size, int[] runs) {
+  Lead(int size, int[] runClasses, int[] runEnds) {
     this.size = size;
-    this.runs = runs;
+    this.runClasses = runClasses;
+    this.runEnds = runEnds;
     int longestStart = 0;
-    for (int run = 0, start = 0, maxLength = 0;
-        run < runs.length;
-        start = runs[run + 1], run += 2) {
-      if (runs[run + 1] - start > maxLength) {
-        maxLength = runs[run + 1] - start;
+    for (int run = 0, start = 0, maxLength = 0; run < runEnds.length; start = runEnds[run++]) {
+      if (runEnds[run] - start > maxLength) {
+        maxLength = runEnds[run] - start;
         longestStart = start;
       }
     }
     densestPosition = longestStart;
+  }
+
+  final int getRunStart(int run) {
+    return run == 0 ? 0 : runEnds[run - 1];
   }
 
   /**
@@ -67,18 +72,24 @@ abstract sealed class Lead permits StoredLead, HeapLead {
   /** Returns whether the classes and the sets cover {@code termId}, which may be no id. */
   abstract boolean listsTerm(int termId);
 
+  /** Returns at least the positions that have a listed term. */
+  abstract PositionFilter openSet(int termId);
+
   /**
    * Returns at least the positions that have {@code relation} with a listed term, or null if there
-   * is no such set. There is one for {@link TermRelation#CONTAINS}.
+   * is no such set.
+   *
+   * @param termSet the result of {@link #openSet} for that term
    */
-  abstract @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch);
+  abstract @Nullable PositionFilter openSubset(
+      int termId, PositionFilter termSet, TermRelation relation);
 
   /** Returns exactly the positions that have a keyword value, or null if there is no such set. */
   @Nullable PositionFilter openKeywordSet(int fieldOrdinal, BytesRef value) {
     return null;
   }
 
-  /** Returns whether a set of {@link TermRelation#CONTAINS} has no other positions. */
+  /** Returns whether the result of {@link #openSet} has no other positions. */
   abstract boolean hasExactSets();
 
   /** Replaces each of the first {@code count} of {@code positions} by its document. */

@@ -1,7 +1,8 @@
 package com.kavra.search.engine.search.flat;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.FieldTerms;
@@ -9,8 +10,6 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.rank.ColumnOrder;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermWeight;
-import com.kavra.search.scheduler.CurrentTask;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LeafClause {
   final TextClause clause;
   private final FieldIndex field;
+  private final FieldTerms terms;
   private final TermWeight[] weights;
 
   // By the index of a term in the clause.
@@ -34,13 +34,13 @@ final class LeafClause {
 
   private int presentCount;
 
-  /**
-   * The matches of the only lead if that has no index, so that a ranking and a count read its rows
-   * once.
-   */
-  private @Nullable Lead verifiedLead;
+  private @Nullable Lead firstLead;
 
-  private LeafClause(TextClause clause, FieldIndex field, TermWeight[] weights) {
+  /** By the index of a rare term in a phrase. Each is null until a document is scored. */
+  private final @Nullable RarePositions[] rarePositions;
+
+  private LeafClause(TextClause clause, FieldIndex field, FieldTerms terms, TermWeight[] weights) {
+    this.terms = terms;
     this.clause = clause;
     this.field = field;
     this.weights = weights;
@@ -48,6 +48,7 @@ final class LeafClause {
     termIds = new int[termCount];
     documentCounts = new int[termCount];
     rareTerms = new RareTerm[termCount];
+    rarePositions = new RarePositions[clause.positions().length];
     termIndexes = new int[termCount];
   }
 
@@ -62,8 +63,8 @@ final class LeafClause {
     if (field == null) {
       return null;
     }
-    LeafClause opened = new LeafClause(clause, field, weights);
-    return opened.tryFindTerms(terms, context) ? opened : null;
+    LeafClause opened = new LeafClause(clause, field, terms, weights);
+    return opened.tryFindTerms(context) ? opened : null;
   }
 
   int getPresentCount() {
@@ -112,9 +113,10 @@ final class LeafClause {
   }
 
   /**
-   * Returns what every match does with the term of {@code rank}, beside that of {@code leadRank}.
+   * Returns how every match has the term of {@code rank} next to that of {@code leadRank}, if it
+   * does.
    */
-  TermRelation getRelation(int leadRank, int rank) {
+  @Nullable TermRelation findAdjacency(int leadRank, int rank) {
     int distance =
         clause.isPhrase()
             ? clause.positions()[termIndexes[rank]] - clause.positions()[termIndexes[leadRank]]
@@ -122,52 +124,23 @@ final class LeafClause {
     return switch (distance) {
       case 1 -> TermRelation.FOLLOWS_LEAD;
       case -1 -> TermRelation.PRECEDES_LEAD;
-      default -> TermRelation.CONTAINS;
+      default -> null;
     };
   }
 
   /** See {@link FieldIndex#findLead}. */
   @Nullable Lead findLead(int rank, float minScore, LeafContext context) {
-    if (verifiedLead != null) {
-      return verifiedLead;
-    }
     RareTerm rare = rareTerms[termIndexes[rank]];
-    Lead lead = rare != null ? rare.getLead() : field.findLead(this, rank, minScore, context);
-    if (lead instanceof HeapLead heap
-        && !heap.isIndexed()
-        && field instanceof SegmentField
-        && getLeadCount() == 1
-        && clause.minimumCount() > 1) {
-      verifiedLead = selectMatches(lead);
-      return verifiedLead;
+    if (rare != null) {
+      return rare.lead();
+    }
+    // A segment's lead may have been built for this search alone, and the count needs it again.
+    Lead lead = rank == 0 ? firstLead : null;
+    lead = lead != null ? lead : field.findLead(this, rank, minScore, context);
+    if (rank == 0 && field instanceof SegmentField) {
+      firstLead = lead;
     }
     return lead;
-  }
-
-  /** Returns whether {@code lead} has exactly the matches of this clause. */
-  boolean isVerified(Lead lead) {
-    return lead == verifiedLead;
-  }
-
-  private Lead selectMatches(Lead lead) {
-    Scratch scratch = Scratch.getForThread();
-    int[] documents = scratch.borrowInts();
-    float[] scores = scratch.borrowFloats();
-    IntArrayList matches = new IntArrayList();
-    for (int first = 0; first < lead.size; first += Scratch.BATCH_SIZE) {
-      CurrentTask.pollPreemption();
-      int count = Math.min(Scratch.BATCH_SIZE, lead.size - first);
-      lead.copyDocuments(first, count, documents);
-      scoreDocuments(documents, count, scores, scratch);
-      for (int i = 0; i < count; i++) {
-        if (scores[i] >= 0) {
-          matches.add(documents[i]);
-        }
-      }
-    }
-    scratch.release(scores);
-    scratch.release(documents);
-    return HeapLead.createUnindexed(matches.elements(), matches.size());
   }
 
   /**
@@ -188,6 +161,7 @@ final class LeafClause {
    * clause without weights scores 0.
    */
   void scoreDocuments(int[] documents, int count, float[] scores, Scratch scratch) {
+    loadRarePositions();
     int[] starts = scratch.borrowInts();
     int[] laneCounts = scratch.borrowInts();
     int[] matchedCounts = scratch.borrowInts();
@@ -247,7 +221,7 @@ final class LeafClause {
     return 1 << termIndexes[rank];
   }
 
-  private boolean tryFindTerms(FieldTerms terms, LeafContext context) {
+  private boolean tryFindTerms(LeafContext context) {
     for (int term = 0; term < termIds.length; term++) {
       termIds[term] = field.findTermId(clause.terms()[term].text());
     }
@@ -255,18 +229,27 @@ final class LeafClause {
       if (termIds[term] >= 0) {
         documentCounts[term] = field.estimateDocumentCount(termIds[term]);
       } else if (termIds[term] == TokenRows.NO_TERM) {
-        RareTerm rare = RareTerm.findTerm(clause.terms()[term], terms, field.getRows(), context);
+        RareTerm rare = RareTerm.findTerm(clause.terms()[term], terms, field, context);
         if (rare == null) {
           return false;
         }
         rareTerms[term] = rare;
-        documentCounts[term] = rare.getLead().size;
+        documentCounts[term] = rare.lead().size;
       }
       if (documentCounts[term] > 0) {
         insertByRarity(term);
       }
     }
     return true;
+  }
+
+  /** This may be preempted, which would invalidate rows that have been read. */
+  private void loadRarePositions() {
+    for (int term = 0; term < rarePositions.length; term++) {
+      if (rareTerms[term] != null && rarePositions[term] == null) {
+        rarePositions[term] = new RarePositions(terms.findPostings(clause.terms()[term].text()));
+      }
+    }
   }
 
   private void insertByRarity(int term) {
@@ -295,7 +278,7 @@ final class LeafClause {
     RareTerm rare = rareTerms[term];
     if (rare != null) {
       for (int i = 0; i < count; i++) {
-        frequencies[i] = rare.countOccurrences(documents[i]);
+        frequencies[i] = rare.decoded().countOccurrences(documents[i]);
       }
       return;
     }
@@ -318,9 +301,11 @@ final class LeafClause {
     RareTerm rare = rareTerms[lead];
     int frequency = 0;
     if (rare != null) {
-      int first = rare.findFirstOccurrence(document);
-      for (int i = rare.countOccurrences(document) - 1; i >= 0; i--) {
-        frequency += hasPhraseAround(rows, rare.getPosition(first + i), document, start, laneCount);
+      RarePositions positions = requireNonNull(rarePositions[lead]);
+      int first = positions.findFirstOccurrence(document);
+      for (int i = rare.decoded().countOccurrences(document) - 1; i >= 0; i--) {
+        frequency +=
+            hasPhraseAround(rows, positions.getPosition(first + i), document, start, laneCount);
       }
       return frequency;
     }
@@ -344,7 +329,7 @@ final class LeafClause {
       boolean occurs =
           position >= 0
               && (rare != null
-                  ? rare.occursAt(document, position)
+                  ? requireNonNull(rarePositions[term]).occursAt(document, position)
                   : position < TokenRows.countPositions(laneCount)
                       && rows.getTermId(start, position) == termIds[term]);
       if (!occurs) {

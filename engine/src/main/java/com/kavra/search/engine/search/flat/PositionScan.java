@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of a {@link Lead} that have every required term and keyword, as far as the lead's
@@ -37,10 +37,15 @@ final class PositionScan {
   /** For each set, the {@linkplain CandidateBatch#CLAUSE_CONDITION condition} that needs it. */
   private final int[] setConditions;
 
+  /** By rank, the set of each required term that the lead lists. */
+  private final @Nullable PositionFilter[] termSets;
+
   private int setCount;
   private int provenConditions;
 
-  private PositionScan(Lead lead, int maxSetCount) {
+  private PositionScan(Lead lead, int termCount, int keywordCount) {
+    int maxSetCount = termCount + keywordCount;
+    this.termSets = new PositionFilter[termCount];
     this.lead = lead;
     this.sets = new PositionFilter[maxSetCount];
     this.setConditions = new int[maxSetCount];
@@ -49,20 +54,25 @@ final class PositionScan {
   /** Returns the scan of the hits of {@code clause} among the documents of a lead. */
   static PositionScan open(LeafClause clause, int leadRank, Lead lead, CandidateBatch batch) {
     List<FlatQuery.Keyword> keywords = batch.leaf.query.keywords;
-    PositionScan scan = new PositionScan(lead, clause.getPresentCount() + keywords.size());
-    if (clause.clause.minimumCount() == 1 || clause.isVerified(lead)) {
+    PositionScan scan = new PositionScan(lead, clause.getPresentCount(), keywords.size());
+    if (clause.clause.minimumCount() == 1) {
       scan.provenConditions = CandidateBatch.CLAUSE_CONDITION;
     } else if (clause.requiresLaterTerms(leadRank)) {
       boolean isExact = lead.hasExactSets() && !clause.clause.isPhrase();
       scan.provenConditions = isExact ? CandidateBatch.CLAUSE_CONDITION : 0;
       for (int rank = leadRank + 1; rank < clause.getPresentCount() && !scan.isEmpty(); rank++) {
-        scan.addTerm(clause.getTermId(rank), clause.getRelation(leadRank, rank), batch.scratch);
+        scan.addTerm(rank, clause.getTermId(rank), clause.findAdjacency(leadRank, rank));
       }
     }
     for (int i = 0; i < keywords.size() && lead.hasExactSets() && !scan.isEmpty(); i++) {
       scan.addKeyword(keywords.get(i), 1 << i, batch.leaf.context.getLeaf());
     }
     return scan;
+  }
+
+  /** Returns the set of a required and listed term, in a scan that is not empty. */
+  PositionFilter getTermSet(int rank) {
+    return requireNonNull(termSets[rank]);
   }
 
   boolean isEmpty() {
@@ -186,15 +196,15 @@ final class PositionScan {
     return continues;
   }
 
-  private void addTerm(int termId, TermRelation relation, Scratch scratch) {
+  private void addTerm(int rank, int termId, @Nullable TermRelation adjacency) {
     if (!lead.listsTerm(termId)) {
       provenConditions &= ~CandidateBatch.CLAUSE_CONDITION;
       return;
     }
-    PositionFilter set = lead.openSet(termId, relation, scratch);
-    addSet(
-        set != null ? set : requireNonNull(lead.openSet(termId, TermRelation.CONTAINS, scratch)),
-        CandidateBatch.CLAUSE_CONDITION);
+    PositionFilter set = lead.openSet(termId);
+    termSets[rank] = set;
+    PositionFilter subset = adjacency == null ? null : lead.openSubset(termId, set, adjacency);
+    addSet(subset != null ? subset : set, CandidateBatch.CLAUSE_CONDITION);
   }
 
   private void addKeyword(FlatQuery.Keyword keyword, int condition, Leaf leaf) {

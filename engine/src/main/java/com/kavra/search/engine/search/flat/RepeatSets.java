@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +19,15 @@ final class RepeatSets {
   private final long[][] termWords;
   private int exactMask;
 
-  /** Opens the sets of {@code termIds}, and borrows arrays until {@link #releaseArrays}. */
-  RepeatSets(Lead lead, int[] termIds, Scratch scratch) {
+  /**
+   * Opens the subsets of the {@code termSets} of {@code termIds}, and borrows arrays until {@link
+   * #releaseArrays}.
+   */
+  RepeatSets(Lead lead, int[] termIds, PositionFilter[] termSets, Scratch scratch) {
     sets = new PositionFilter[termIds.length];
     termWords = new long[termIds.length][];
     for (int term = 0; term < termIds.length; term++) {
-      sets[term] = lead.openSet(termIds[term], TermRelation.REPEATS, scratch);
+      sets[term] = lead.openSubset(termIds[term], termSets[term], TermRelation.REPEATS);
       exactMask |= sets[term] != null && lead.hasExactSets() ? 1 << term : 0;
       termWords[term] = scratch.borrowLongs();
     }

@@ -3,7 +3,6 @@ package com.kavra.search.engine.search.flat;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.batch.Scratch;
-import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.set.DocumentSet;
 import java.util.Arrays;
@@ -168,8 +167,7 @@ final class ScoreScan {
   }
 
   private boolean scanRuns() {
-    int[] runs = lead.runs;
-    for (int run = 0; run < runs.length; run += 2) {
+    for (int run = findRun(0); run < lead.runEnds.length; run = findRun(run + 1)) {
       if (tryStartRun(run)) {
         PositionScan positions = scan;
         if (positions == null) {
@@ -179,7 +177,7 @@ final class ScoreScan {
             return positions.isEmpty();
           }
         }
-        if (!scanRun(positions, runStart, runs[run + 1])) {
+        if (!scanRun(positions, runStart, lead.runEnds[run])) {
           return false;
         }
       }
@@ -188,11 +186,33 @@ final class ScoreScan {
   }
 
   /**
+   * Returns the first run from {@code firstRun} on that may compete, or the number of runs. Most of
+   * a lead's 200 runs cannot, so this loop has no other branch.
+   */
+  private int findRun(int firstRun) {
+    int[] classes = lead.runClasses;
+    int minSharedFrequency = isFrequencyShared ? 0 : Lead.UNBOUNDED_FREQUENCY;
+    float minBound = minScore - unlistedWeight;
+    for (int run = firstRun; run < classes.length; run++) {
+      int norm = Lead.getNorm(classes[run]);
+      int otherFrequency = Lead.getOtherFrequency(classes[run]);
+      int leadFrequency =
+          Math.min(Lead.getLeadFrequency(classes[run]), otherFrequency | minSharedFrequency);
+      if (leadWeight * bm25.getUnitScoreLimit(leadFrequency, norm)
+              + listedWeight * bm25.getUnitScoreLimit(otherFrequency, norm)
+          >= minBound) {
+        return run;
+      }
+    }
+    return classes.length;
+  }
+
+  /**
    * Makes the run at index {@code run} of the lead's the current one, and returns whether it can
    * compete.
    */
   private boolean tryStartRun(int run) {
-    int runClass = lead.runs[run];
+    int runClass = lead.runClasses[run];
     UnboundedRuns.MeasuredRun measured =
         unboundedRuns != null && Lead.getLeadFrequency(runClass) == Lead.UNBOUNDED_FREQUENCY
             ? unboundedRuns.findRun(lead, run, scratch)
@@ -209,7 +229,7 @@ final class ScoreScan {
     repeatFactor = runRepeatFactor;
     singleFactor = computeFactor(1, norm);
     runFrequencies = measured == null ? null : measured.frequencies();
-    runStart = run == 0 ? 0 : lead.runs[run - 1];
+    runStart = lead.getRunStart(run);
     return true;
   }
 
@@ -241,9 +261,7 @@ final class ScoreScan {
     listedWords = new long[listedCount][];
     Arrays.fill(listedWords, levels[0]);
     for (int i = 0; i < optionalCount; i++) {
-      optionalSets[i] =
-          requireNonNull(
-              lead.openSet(clause.getTermId(listedRanks[i]), TermRelation.CONTAINS, scratch));
+      optionalSets[i] = lead.openSet(clause.getTermId(listedRanks[i]));
       listedWords[i] = scratch.borrowLongs();
     }
     return opened;
@@ -314,8 +332,15 @@ final class ScoreScan {
     RepeatSets loaded = repeats;
     if (loaded == null) {
       int[] termIds = new int[listedCount];
-      Arrays.setAll(termIds, term -> clause.getTermId(listedRanks[term]));
-      loaded = new RepeatSets(lead, termIds, scratch);
+      PositionFilter[] termSets = new PositionFilter[listedCount];
+      for (int term = 0; term < listedCount; term++) {
+        termIds[term] = clause.getTermId(listedRanks[term]);
+        termSets[term] =
+            optionalCount > 0
+                ? optionalSets[term]
+                : requireNonNull(scan).getTermSet(listedRanks[term]);
+      }
+      loaded = new RepeatSets(lead, termIds, termSets, scratch);
       repeats = loaded;
     }
     if (!hasChunkRepeats) {

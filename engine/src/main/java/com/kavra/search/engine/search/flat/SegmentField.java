@@ -6,6 +6,7 @@ import com.kavra.search.engine.forward.RowSource;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.leaf.ByteStringTable;
 import com.kavra.search.engine.postings.StoredField;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.postings.set.DocumentSet;
@@ -15,6 +16,8 @@ import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.engine.search.rank.ColumnOrder;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  * that lacks one pays for a small one each time, and leaves a large one to the general executor.
  */
 final class SegmentField implements FieldIndex, LeafValue {
-  /** Building a larger lead on the heap would delay its search by over 5 ms. */
-  private static final int MAX_HEAP_LEAD_SIZE = 1 << 16;
+  /** A lead up to this size costs less to build than a search by the general executor. */
+  private static final int MAX_UNCACHED_LEAD_SIZE = 1 << 14;
 
-  /** A lead up to this size costs less to list than the general executor takes to plan. */
-  private static final int MAX_UNCACHED_LEAD_SIZE = 1024;
+  /** One in this many sorts is counted, so that they seldom write shared memory. */
+  private static final int SORT_SAMPLING_PERIOD = 64;
 
-  /** Building a lead of this many documents costs as much as one search without it. */
-  private static final int LEAD_SIZE_PER_REQUEST = 1024;
+  /** After this many counted sorts, the sorted leads of a column that none has used are freed. */
+  private static final int SAMPLES_PER_SWEEP = 512;
 
   private static final long GROWTH_BYTES_PER_DOCUMENT = 80;
   private static final long BASE_GROWTH_BYTES = 64 << 20;
@@ -48,8 +51,8 @@ final class SegmentField implements FieldIndex, LeafValue {
   private final long baseBytes;
   private final AtomicReferenceArray<@Nullable Lead> leads;
 
-  /** By term id, the searches that lacked its lead. Races may lose some. */
-  private final byte[] requestCounts;
+  private final SignatureColumn signatures;
+  private final AtomicInteger sampledSortCount = new AtomicInteger();
 
   private final Map<String, SortedLeadTable> sortedLeadTables = new ConcurrentHashMap<>();
 
@@ -66,7 +69,7 @@ final class SegmentField implements FieldIndex, LeafValue {
   enum Priority {
     /** Stored leads, and the ends of sorted leads. */
     HIGH(0),
-    /** Whole sorted leads. */
+    /** Signatures, and whole sorted leads. */
     MEDIUM(2),
     /** Leads on the heap. */
     LOW(8);
@@ -95,8 +98,8 @@ final class SegmentField implements FieldIndex, LeafValue {
     this.rows = rows;
     this.cooccurrences = cooccurrences;
     this.leads = new AtomicReferenceArray<>(terms.documentCounts.length);
-    this.requestCounts = new byte[leads.length()];
-    this.baseBytes = terms.ids.getMemoryBytes() + (2L * Integer.BYTES + 1) * leads.length();
+    this.signatures = new SignatureColumn(this, stored.getMaxDocument());
+    this.baseBytes = terms.ids.getMemoryBytes() + 2L * Integer.BYTES * leads.length();
   }
 
   @Override
@@ -116,6 +119,11 @@ final class SegmentField implements FieldIndex, LeafValue {
       return termId;
     }
     return leads.length() == stored.getTermCount() ? ABSENT : TokenRows.NO_TERM;
+  }
+
+  @Override
+  public void gatherSignatures(int[] documents, int count, long[] target, LeafContext context) {
+    signatures.gatherSignatures(documents, count, target, context);
   }
 
   @Override
@@ -147,7 +155,17 @@ final class SegmentField implements FieldIndex, LeafValue {
         replaced.releaseAll();
       }
     }
+    table.markUsed();
+    if (ThreadLocalRandom.current().nextInt(SORT_SAMPLING_PERIOD) == 0
+        && sampledSortCount.incrementAndGet() % SAMPLES_PER_SWEEP == 0) {
+      sortedLeadTables.values().forEach(SortedLeadTable::clearIfUnused);
+    }
     return table;
+  }
+
+  /** Returns whether the cache still has this field, which a build must not put back otherwise. */
+  boolean isCached(LeafContext context) {
+    return context.findOptionalValue(key) == this;
   }
 
   int getMaxDocument() {
@@ -177,13 +195,13 @@ final class SegmentField implements FieldIndex, LeafValue {
     if (lead != null) {
       return new SortedLeadBuilder.Source(lead, null, lead.size, lead.size);
     }
-    DocumentSet documents = openDocuments(termId);
+    DocumentSet documents = openPostings(termId).getDocuments();
     return new SortedLeadBuilder.Source(
         null, new DocumentSetReader(documents), documents.getSize(), maxDocument);
   }
 
-  private DocumentSet openDocuments(int termId) {
-    return stored.findPostings(terms.ids.get(termId, new BytesRef())).getDocuments();
+  private TermPostings openPostings(int termId) {
+    return stored.findPostings(terms.ids.get(termId, new BytesRef()));
   }
 
   /** Charges the cache for {@code byteCount} more, and returns false if there is no room. */
@@ -240,22 +258,20 @@ final class SegmentField implements FieldIndex, LeafValue {
     }
     int size = terms.documentCounts[termId];
     long byteCount = HeapLead.estimateMemoryBytes(size);
-    requestCounts[termId] = (byte) Math.min(Byte.MAX_VALUE, requestCounts[termId] + 1);
-    if (size <= Math.min(MAX_HEAP_LEAD_SIZE, requestCounts[termId] * LEAD_SIZE_PER_REQUEST)
-        && tryReserve(byteCount, Priority.LOW, context)) {
+    if (size <= HeapLeadBuilder.MAX_SIZE && tryReserve(byteCount, Priority.LOW, context)) {
       try {
-        return keepLead(termId, HeapLeadBuilder.buildLead(termId, openDocuments(termId), rows));
+        return keepLead(termId, buildHeapLead(termId, context));
       } catch (RuntimeException | OutOfMemoryError e) {
         releaseBytes(byteCount);
         throw e;
       }
     }
-    if (size > MAX_UNCACHED_LEAD_SIZE) {
-      return null;
-    }
-    int[] documents = new int[size];
-    openDocuments(termId).copyMembers(0, documents, 0, size);
-    return HeapLead.createUnindexed(documents, size);
+    return size <= MAX_UNCACHED_LEAD_SIZE ? buildHeapLead(termId, context) : null;
+  }
+
+  private Lead buildHeapLead(int termId, LeafContext context) {
+    return HeapLeadBuilder.buildLead(
+        DecodedTerm.decodePostings(openPostings(termId)), this, context);
   }
 
   private Lead keepLead(int termId, Lead lead) {

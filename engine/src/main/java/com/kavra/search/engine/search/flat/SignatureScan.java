@@ -1,43 +1,24 @@
 package com.kavra.search.engine.search.flat;
 
-import com.kavra.search.engine.buffer.BufferField;
-import com.kavra.search.engine.forward.TermRelation;
+import com.kavra.search.engine.forward.Signatures;
 import com.kavra.search.engine.postings.Bm25;
 import org.apache.lucene.util.IntsRef;
 
 /**
- * Selects the documents of a buffered term whose signature and length let them match a clause,
- * without a rarer term, and reach a score. Not thread-safe.
+ * Selects the documents of a buffered term whose {@linkplain Signatures signature} lets them match
+ * a clause, without a rarer term, and reach a score. Not thread-safe.
  */
 final class SignatureScan {
-  private final BufferField field;
+  /** By document. */
+  private final long[] signatures;
+
   private final LeafClause clause;
   private final int leadRank;
 
-  /** The bits of the terms that every match has. */
-  private final long requiredBits;
-
-  // By rank, for the terms after the lead. A term without an id has no bits, so every document
-  // passes.
-  private final long[] termBits;
-  private final long[] repeatBits;
-
-  SignatureScan(BufferField field, LeafClause clause, int leadRank) {
-    this.field = field;
+  SignatureScan(long[] signatures, LeafClause clause, int leadRank) {
+    this.signatures = signatures;
     this.clause = clause;
     this.leadRank = leadRank;
-    termBits = new long[clause.getPresentCount()];
-    repeatBits = new long[termBits.length];
-    long allBits = 0;
-    for (int rank = leadRank + 1; rank < termBits.length; rank++) {
-      int termId = clause.getTermId(rank);
-      if (termId >= 0) {
-        termBits[rank] = TermRelation.CONTAINS.computeSignature(termId);
-        repeatBits[rank] = TermRelation.REPEATS.computeSignature(termId);
-        allBits |= termBits[rank];
-      }
-    }
-    requiredBits = clause.requiresLaterTerms(leadRank) ? allBits : 0;
   }
 
   /**
@@ -46,67 +27,108 @@ final class SignatureScan {
    */
   int retainCandidates(IntsRef occurrences, float minScore) {
     int[] documents = occurrences.ints;
-    long[] signatures = field.getSignatures();
-    int count = requiredBits == 0 ? occurrences.length : 0;
-    for (int i = count; i < occurrences.length; i++) {
-      int document = documents[i];
-      documents[count] = document;
-      count += (signatures[document] & requiredBits) == requiredBits ? 1 : 0;
+    int count = retainMatches(documents, occurrences.length);
+    if (minScore > 0 && count > 0) {
+      count = retainCompetitive(documents, count, minScore);
     }
-    float[] weights = minScore > 0 && count > 0 ? listWeights() : null;
-    // Most documents have the lead once and no other term, and then cannot compete at any length.
-    boolean needsSecondTerm =
-        weights != null
-            && Bm25.computeScore(weights[leadRank], clause.getFunction().computeSaturation(1, 0))
-                < minScore;
     int keptCount = 0;
     for (int first = 0, end = 0; first < count; first = end) {
       int document = documents[first];
-      end++;
-      while (end < count && documents[end] == document) {
+      do {
         end++;
-      }
-      if (weights == null
-          || ((!needsSecondTerm
-                  || end - first > 1
-                  || hasOtherTerm(signatures, document, weights.length))
-              && computeBound(document, end - first, signatures[document], weights) >= minScore)) {
+      } while (end < count && documents[end] == document);
+      if (minScore <= 0 || computeBound(signatures[document], end - first) >= minScore) {
         documents[keptCount++] = document;
       }
     }
     return keptCount;
   }
 
-  private boolean hasOtherTerm(long[] signatures, int document, int endRank) {
-    boolean hasTerm = false;
-    for (int rank = leadRank + 1; rank < endRank; rank++) {
-      hasTerm |= (signatures[document] & termBits[rank]) == termBits[rank];
+  private int retainMatches(int[] documents, int count) {
+    long requiredBits = 0;
+    for (int rank = leadRank + 1;
+        rank < clause.getPresentCount() && clause.requiresLaterTerms(leadRank);
+        rank++) {
+      requiredBits |= getTermBits(rank);
     }
-    return hasTerm;
+    if (requiredBits == 0) {
+      return count;
+    }
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int document = documents[i];
+      documents[keptCount] = document;
+      keptCount += Long.numberOfTrailingZeros(~signatures[document] & requiredBits) / Long.SIZE;
+    }
+    return keptCount;
+  }
+
+  /** Keeps the documents that could compete if each of their terms had their highest frequency. */
+  private int retainCompetitive(int[] documents, int count, float minScore) {
+    int termCount = getEndRank() - leadRank - 1;
+    long[] termBits = new long[termCount];
+    float[] termWeights = new float[termCount];
+    float minBound = minScore;
+    for (int i = 0; i < termCount; i++) {
+      termBits[i] = getTermBits(leadRank + 1 + i);
+      // The signatures do not bound the frequency of a term without an id.
+      float weight = clause.getWeight(leadRank + 1 + i);
+      termWeights[i] = termBits[i] == 0 ? 0 : weight;
+      minBound -= weight - termWeights[i];
+    }
+    float leadWeight = clause.getWeight(leadRank);
+    Bm25 bm25 = clause.getFunction();
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int document = documents[i];
+      long signature = signatures[document];
+      float weight = leadWeight;
+      for (int term = 0; term < termCount; term++) {
+        weight +=
+            termWeights[term]
+                * (float) (Long.numberOfTrailingZeros(~signature & termBits[term]) / Long.SIZE);
+      }
+      if (weight * computeRepeatFactor(signature, bm25) >= minBound) {
+        documents[keptCount++] = document;
+      }
+    }
+    return keptCount;
+  }
+
+  private float computeBound(long signature, int leadFrequency) {
+    Bm25 bm25 = clause.getFunction();
+    int norm = Signatures.getMinNorm(signature);
+    float bound = clause.getWeight(leadRank) * bm25.getUnitScore(leadFrequency, norm);
+    for (int rank = leadRank + 1; rank < getEndRank(); rank++) {
+      int termId = clause.getTermId(rank);
+      if (termId < 0) {
+        bound += clause.getWeight(rank);
+      } else if ((~signature & Signatures.getContainsBits(termId)) == 0) {
+        boolean mayRepeat = (~signature & Signatures.getRepeatBits(termId)) == 0;
+        bound +=
+            clause.getWeight(rank)
+                * (mayRepeat ? computeRepeatFactor(signature, bm25) : bm25.getUnitScore(1, norm));
+      }
+    }
+    return bound;
+  }
+
+  /** Returns the most that a term with an id and a weight of 1 scores in a document. */
+  private static float computeRepeatFactor(long signature, Bm25 bm25) {
+    int frequency = Signatures.getMaxFrequency(signature);
+    // Arithmetic in place of a branch, for the frequency that stands for any higher one.
+    int unbounded = frequency / Signatures.MAX_FREQUENCY * Lead.UNBOUNDED_FREQUENCY;
+    return bm25.getUnitScoreLimit(frequency | unbounded, Signatures.getMinNorm(signature));
+  }
+
+  /** Returns no bits for a term without an id, so that every document passes. */
+  private long getTermBits(int rank) {
+    int termId = clause.getTermId(rank);
+    return termId < 0 ? 0 : Signatures.getContainsBits(termId);
   }
 
   /** A phrase occurs no more often than its lead, which therefore has the whole weight. */
-  private float[] listWeights() {
-    float[] weights = new float[clause.clause.isPhrase() ? leadRank + 1 : termBits.length];
-    for (int rank = leadRank; rank < weights.length; rank++) {
-      weights[rank] = clause.getWeight(rank);
-    }
-    return weights;
-  }
-
-  private float computeBound(int document, int leadFrequency, long signature, float[] weights) {
-    int norm = Bm25.encodeLength(field.get(document));
-    float singleWeight = 0;
-    float repeatedWeight = 0;
-    for (int rank = leadRank + 1; rank < weights.length; rank++) {
-      float weight = (signature & termBits[rank]) == termBits[rank] ? weights[rank] : 0;
-      float repeated = (signature & repeatBits[rank]) == repeatBits[rank] ? weight : 0;
-      singleWeight += weight - repeated;
-      repeatedWeight += repeated;
-    }
-    Bm25 bm25 = clause.getFunction();
-    return weights[leadRank] * bm25.getUnitScore(leadFrequency, norm)
-        + singleWeight * bm25.getUnitScore(1, norm)
-        + repeatedWeight;
+  private int getEndRank() {
+    return clause.clause.isPhrase() ? leadRank + 1 : clause.getPresentCount();
   }
 }

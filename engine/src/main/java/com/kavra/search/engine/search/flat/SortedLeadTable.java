@@ -5,6 +5,7 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.UpdateLog;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.file.PackedInts;
+import com.kavra.search.engine.search.cache.BackgroundBuild;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.flat.SegmentField.Priority;
 import com.kavra.search.engine.search.flat.SortedLeadBuilder.Coverage;
@@ -51,6 +52,14 @@ final class SortedLeadTable {
   /** Bounds the time that a search holds the lock. */
   private static final int MAX_BATCHES_PER_SEARCH = 2;
 
+  /**
+   * The terms with at least one in this many documents of the leaf are sorted ahead of searches.
+   */
+  private static final int INVERSE_PREBUILT_SHARE = 1024;
+
+  /** The searches in one direction that lack a sorted lead before those are built. */
+  private static final int PREBUILD_MISS_COUNT = 32;
+
   private static final Coverage[] COVERAGES = Coverage.values();
 
   private final SegmentField field;
@@ -83,6 +92,45 @@ final class SortedLeadTable {
 
   /** Whether searches start between the ends of this column, so that terms are sorted whole. */
   private volatile boolean hasInnerStarts;
+
+  private volatile boolean isUsed;
+  private volatile boolean isReleased;
+
+  private final Prebuild ascendingPrebuild = new Prebuild(Coverage.LOWEST);
+  private final Prebuild descendingPrebuild = new Prebuild(Coverage.HIGHEST);
+
+  /** Builds the sorted leads of one direction in the background, from the most frequent term. */
+  private final class Prebuild {
+    final BackgroundBuild task = new BackgroundBuild(PREBUILD_MISS_COUNT, this::buildPart);
+    private final Coverage end;
+    private int termId = ALL_DOCUMENTS;
+
+    Prebuild(Coverage end) {
+      this.end = end;
+    }
+
+    private boolean buildPart(LeafContext context) {
+      int minSize = Math.max(MIN_SORTED_SIZE, getSize(ALL_DOCUMENTS) / INVERSE_PREBUILT_SHARE);
+      while (termId < termCount && getSize(termId) >= minSize && isBuilt()) {
+        termId++;
+      }
+      applyDueUpdates(log.getEndPosition(), Scratch.getForThread());
+      boolean continues =
+          termId < termCount
+              && getSize(termId) >= minSize
+              && !isReleased
+              && field.isCached(context)
+              && context.hasRoomToPrebuild()
+              && tryBuild(termId, selectCoverage(termId, end), context);
+      // The next start also replaces the sorted leads that were removed since.
+      termId = continues ? termId : ALL_DOCUMENTS;
+      return continues;
+    }
+
+    private boolean isBuilt() {
+      return hasCoverage(termId, selectCoverage(termId, end));
+    }
+  }
 
   /** A build, and the updates of its term that were applied since it began. */
   private static final class Build {
@@ -133,13 +181,7 @@ final class SortedLeadTable {
       return null;
     }
     long endPosition = log.getEndPosition();
-    if (endPosition - logPosition >= minBatchSize && lock.tryLock()) {
-      try {
-        applyUpdates(endPosition, batch.scratch);
-      } finally {
-        lock.unlock();
-      }
-    }
+    applyDueUpdates(endPosition, batch.scratch);
     // Read first: a sorted lead that is removed afterwards gets no more updates.
     long position = logPosition;
     SortedLead sorted = sortedLeads.getAcquire(getSlot(termId, order.sort().isDescending()));
@@ -161,14 +203,18 @@ final class SortedLeadTable {
    * Records that a search has spent {@code nanos} for lack of a sorted lead, and does a part of a
    * build once that is worthwhile.
    */
-  void recordMiss(int termId, Coverage required, float nanos, LeafContext context) {
+  void recordMiss(
+      int termId, Coverage required, boolean isDescending, float nanos, LeafContext context) {
     if (termId >= termCount) {
       return;
     }
     int size = getSize(termId);
-    Coverage coverage = hasInnerStarts && size <= MAX_WHOLE_SIZE ? Coverage.ALL : required;
+    Coverage coverage = selectCoverage(termId, required);
     if (hasCoverage(termId, required) || (coverage == Coverage.ALL && size > MAX_WHOLE_SIZE)) {
       return;
+    }
+    if (size >= getSize(ALL_DOCUMENTS) / INVERSE_PREBUILT_SHARE) {
+      (isDescending ? descendingPrebuild : ascendingPrebuild).task.recordMisses(1, context);
     }
     int index = (termId + 1) * COVERAGES.length + coverage.ordinal();
     // The conversion saturates.
@@ -187,8 +233,30 @@ final class SortedLeadTable {
     }
   }
 
+  /** Records that a search sorts by this column. */
+  void markUsed() {
+    if (!isUsed) {
+      isUsed = true;
+    }
+  }
+
+  /** Frees the sorted leads unless a search has sorted by this column since the last call. */
+  void clearIfUnused() {
+    if (isUsed) {
+      isUsed = false;
+      return;
+    }
+    lock.lock();
+    try {
+      removeAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Frees the heap of a table that is no longer used. */
   void releaseAll() {
+    isReleased = true;
     lock.lock();
     try {
       removeAll();
@@ -209,6 +277,20 @@ final class SortedLeadTable {
       continueBuild(build);
     }
     return build != null;
+  }
+
+  private Coverage selectCoverage(int termId, Coverage required) {
+    return hasInnerStarts && getSize(termId) <= MAX_WHOLE_SIZE ? Coverage.ALL : required;
+  }
+
+  private void applyDueUpdates(long endPosition, Scratch scratch) {
+    if (endPosition - logPosition >= minBatchSize && lock.tryLock()) {
+      try {
+        applyUpdates(endPosition, scratch);
+      } finally {
+        lock.unlock();
+      }
+    }
   }
 
   private boolean hasCoverage(int termId, Coverage coverage) {

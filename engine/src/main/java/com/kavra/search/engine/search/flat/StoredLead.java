@@ -2,11 +2,11 @@ package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.forward.RowSource;
-import com.kavra.search.engine.forward.TermRelation;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceIndex;
 import com.kavra.search.engine.postings.cooccurrence.PositionSet;
 import com.kavra.search.engine.postings.cooccurrence.ScoreClass;
 import com.kavra.search.engine.postings.set.DocumentSet;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +40,18 @@ final class StoredLead extends Lead {
   }
 
   StoredLead(CooccurrenceIndex index, int leadId, RowSource rows) {
-    super(index.getSize(), convertRuns(index.readRuns()));
+    this(index, index.readRuns(), leadId, rows);
+  }
+
+  private StoredLead(
+      CooccurrenceIndex index, CooccurrenceIndex.Runs runs, int leadId, RowSource rows) {
+    super(
+        index.getSize(),
+        convertClasses(runs.scoreClasses()),
+        Arrays.copyOfRange(runs.starts(), 1, runs.starts().length));
     this.index = index;
     this.leadId = leadId;
-    unboundedRuns = UnboundedRuns.create(runs, leadId, rows);
+    unboundedRuns = UnboundedRuns.create(runClasses, runEnds, leadId, rows);
   }
 
   @Override
@@ -52,14 +60,19 @@ final class StoredLead extends Lead {
   }
 
   @Override
-  @Nullable PositionFilter openSet(int termId, TermRelation relation, Scratch scratch) {
+  PositionFilter openSet(int termId) {
+    return new StoredFilter(index.openPositions(termId), size);
+  }
+
+  @Override
+  @Nullable PositionFilter openSubset(int termId, PositionFilter termSet, TermRelation relation) {
+    if (!index.hasSubsets(termSet.getSize())) {
+      return null;
+    }
     return wrapSet(
-        switch (relation) {
-          case CONTAINS -> index.openPositions(new int[] {termId}, scratch)[0];
-          case REPEATS -> index.openRepeatPositions(termId);
-          case FOLLOWS_LEAD -> index.openAdjacentPositions(termId, /* followsLead= */ true);
-          case PRECEDES_LEAD -> index.openAdjacentPositions(termId, /* followsLead= */ false);
-        });
+        relation == TermRelation.REPEATS
+            ? index.openRepeatPositions(termId)
+            : index.openAdjacentPositions(termId, relation == TermRelation.FOLLOWS_LEAD));
   }
 
   @Override
@@ -90,7 +103,7 @@ final class StoredLead extends Lead {
   @Override
   long getMemoryBytes() {
     return OVERHEAD_BYTES
-        + (long) runs.length * Integer.BYTES
+        + 2L * runEnds.length * Integer.BYTES
         + (unboundedRuns == null ? 0 : unboundedRuns.getMemoryBytes());
   }
 
@@ -98,18 +111,17 @@ final class StoredLead extends Lead {
     return set == null ? null : new StoredFilter(set, size);
   }
 
-  private static int[] convertRuns(CooccurrenceIndex.Runs stored) {
-    int[] runs = new int[2 * stored.scoreClasses().length];
-    for (int run = 0; run < stored.scoreClasses().length; run++) {
-      int scoreClass = stored.scoreClasses()[run];
-      runs[2 * run] =
+  private static int[] convertClasses(int[] storedClasses) {
+    int[] classes = new int[storedClasses.length];
+    for (int run = 0; run < classes.length; run++) {
+      int scoreClass = storedClasses[run];
+      classes[run] =
           packClass(
                   (int) ScoreClass.getMaxLeadFrequency(scoreClass),
                   (int) ScoreClass.getMaxOtherFrequency(scoreClass),
                   ScoreClass.getMinNorm(scoreClass))
               | (ScoreClass.isExact(scoreClass) ? EXACT_FLAG : 0);
-      runs[2 * run + 1] = stored.starts()[run + 1];
     }
-    return runs;
+    return classes;
   }
 }

@@ -50,14 +50,15 @@ final class UnboundedRuns {
     memoryBytes = documentCount + (long) RUN_OVERHEAD_BYTES * Math.min(runCount, documentCount);
   }
 
-  /** Returns null if the {@link Lead#runs} of a term have few documents without a bound. */
-  static @Nullable UnboundedRuns create(int[] runs, int termId, RowSource rows) {
+  /** Returns null if the runs of a term have few documents without a bound. */
+  static @Nullable UnboundedRuns create(
+      int[] runClasses, int[] runEnds, int termId, RowSource rows) {
     int documentCount = 0;
     int runCount = 0;
-    for (int run = 0, start = 0; run < runs.length; start = runs[run + 1], run += 2) {
-      if (Lead.getLeadFrequency(runs[run]) == Lead.UNBOUNDED_FREQUENCY) {
-        documentCount += runs[run + 1] - start;
-        runCount = run / 2 + 1;
+    for (int run = 0, start = 0; run < runEnds.length; start = runEnds[run++]) {
+      if (Lead.getLeadFrequency(runClasses[run]) == Lead.UNBOUNDED_FREQUENCY) {
+        documentCount += runEnds[run] - start;
+        runCount = run + 1;
       }
     }
     return documentCount < MIN_DOCUMENT_COUNT
@@ -74,18 +75,16 @@ final class UnboundedRuns {
     readCount = Math.min(documentCount, readCount + count);
   }
 
-  /**
-   * Returns the run at index {@code run} of {@link Lead#runs}, or null if it is not worth reading.
-   */
+  /** Returns the run at index {@code run} of {@code lead}, or null if it is not worth reading. */
   @Nullable MeasuredRun findRun(Lead lead, int run, Scratch scratch) {
     if (readCount < documentCount / 2) {
       return null;
     }
-    MeasuredRun measured = measuredRuns.getAcquire(run / 2);
-    int start = run == 0 ? 0 : lead.runs[run - 1];
-    if (measured == null && lead.runs[run + 1] - start <= MAX_RUN_SIZE) {
-      measured = measureRun(lead, lead.runs[run], start, lead.runs[run + 1], scratch);
-      measuredRuns.setRelease(run / 2, measured);
+    MeasuredRun measured = measuredRuns.getAcquire(run);
+    int start = lead.getRunStart(run);
+    if (measured == null && lead.runEnds[run] - start <= MAX_RUN_SIZE) {
+      measured = measureRun(lead, lead.runClasses[run], start, lead.runEnds[run], scratch);
+      measuredRuns.setRelease(run, measured);
     }
     return measured;
   }

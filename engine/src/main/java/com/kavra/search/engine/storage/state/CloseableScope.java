@@ -8,10 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A cache scope that runs a listener at once if it is added after the close. Thread-safe. */
 final class CloseableScope implements CacheScope {
   private static final int MAX_WARMER_COUNT = 512;
+
+  private final Predicate<Runnable> taskRunner;
 
   @GuardedBy("this")
   private final SequencedMap<Object, Consumer<Leaf>> warmersByKey = new LinkedHashMap<>();
@@ -24,6 +27,16 @@ final class CloseableScope implements CacheScope {
 
   @SuppressWarnings("UnnecessaryMethodReference") // The reference has its own identity.
   private final CacheScope separateScope = this::addCloseListener;
+
+  /** Creates a scope that runs no task. */
+  CloseableScope() {
+    this(_ -> false);
+  }
+
+  /** Creates a scope whose {@link #tryRunWhileOpen} is {@code taskRunner}. */
+  CloseableScope(Predicate<Runnable> taskRunner) {
+    this.taskRunner = taskRunner;
+  }
 
   /** Returns a scope for which nothing stays cached. */
   static CacheScope createClosed() {
@@ -56,6 +69,11 @@ final class CloseableScope implements CacheScope {
         warmersByKey.pollFirstEntry();
       }
     }
+  }
+
+  @Override
+  public boolean tryRunWhileOpen(Runnable task) {
+    return taskRunner.test(task);
   }
 
   synchronized List<Consumer<Leaf>> listWarmers() {

@@ -52,7 +52,7 @@ public final class OpenLeaf {
   private final SharedContent sharedContent;
 
   private final Executor closeExecutor;
-  private final CloseableScope cacheScope = new CloseableScope();
+  private final CloseableScope cacheScope = new CloseableScope(this::tryRunRetained);
 
   /** Ends at the freeze, so that a backlog does not keep what was cached for its growing chunks. */
   private final CloseableScope growingCacheScope = new CloseableScope();
@@ -410,6 +410,18 @@ public final class OpenLeaf {
   /** Returns the scope of a snapshot in which the leaf is or is not growing. Thread-safe. */
   CloseableScope getCacheScope(boolean isGrowing) {
     return isGrowing ? growingCacheScope : cacheScope;
+  }
+
+  private boolean tryRunRetained(Runnable task) {
+    if (isRemoved() || !references.tryRetain()) {
+      return false;
+    }
+    try {
+      task.run();
+    } finally {
+      release();
+    }
+    return true;
   }
 
   /** Emptying caches and deleting large files take too long for a search worker or the writer. */
