@@ -59,8 +59,7 @@ One setting must also give 0.95 under the worst filter, so most cases run at 0.9
 
 - `kavra bench` has no case for vectors through HTTP, and no test runs the guide's Python example.
 - NDCG on the judged queries.
-- Routing on the coordinator. Every shard ranks all cells, which is most of a search at 2 billion vectors. Ranking only the cells of the nearest parents would need a limit for parents, and so a feature version.
+- Snapshots carry a codebook only in the cell file of a large segment.
 - One round for a plain `knn`, and frames for its first round.
 - An update of a text reads, parses and stores the vector again. No mapping can drop the vector from the stored source.
-- Entries have only their file's checksum. A damaged one can hide a neighbor on one copy until the file is verified; it cannot change a score.
 - Byte and binary vectors, and `knn_score` scripts.

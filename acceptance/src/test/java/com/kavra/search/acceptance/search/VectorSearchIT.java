@@ -273,6 +273,32 @@ final class VectorSearchIT {
   }
 
   @Test
+  void aliasSearchHasKHitsWhileANeighborLeavesItsFilter() {
+    createIndex("stock", 1, 1_000_000);
+    loadItems("stock", 0, 8);
+    send("PUT", "/stock/_alias/cheap", "{'filter':{'range':{'price':{'lt':1000}}}}");
+    Future<?> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 300; i++) {
+                send("POST", "/stock/_update/0", "{'doc':{'price':%d}}".formatted(i % 2 * 1000));
+              }
+            },
+            task -> Thread.ofPlatform().start(task));
+    List<Integer> hitCounts = new ArrayList<>();
+    while (!writer.isDone()) {
+      RestResponse response =
+          client.post("/cheap/_search", quote("{'query':%s}".formatted(formatKnn(0, "'k':5"))));
+      if (response.status() != 503) {
+        hitCounts.add(response.requireSuccess().at("/hits/hits").size());
+      }
+    }
+
+    assertThat(writer).succeedsWithin(Duration.ZERO);
+    assertThat(hitCounts).containsOnly(5);
+  }
+
+  @Test
   void nestedVectorsSelectParentsAndShowTheirBestElement() {
     send(
         "PUT",

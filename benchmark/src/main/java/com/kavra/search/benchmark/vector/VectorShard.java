@@ -132,7 +132,8 @@ final class VectorShard implements AutoCloseable {
               Float.NEGATIVE_INFINITY,
               NeighborFilter.compile(filterQuery, field, compiler),
               /* expandsElements= */ false,
-              codebook);
+              codebook,
+              /* route= */ null);
       return searcher
           .startNeighborSearch(query, requireNonNull(snapshot), SearchScope.ALL_PARTITIONS)
           .runToCompletion()

@@ -83,6 +83,11 @@ public final class CellAssigner {
     return candidates.getNumber(nearestIndex);
   }
 
+  /** Returns a copy of the cosines of the last vector to each parent. */
+  float[] copyParentCosines() {
+    return parentCosines.clone();
+  }
+
   /** Returns the squared distance of {@code vector} to its first cell. */
   public float measureDistortion(DecodedRow vector) {
     var _ = findFirstCell(vector);
@@ -98,12 +103,12 @@ public final class CellAssigner {
     }
     int firstIndex = parents.moveBestToEnd(SEARCHED_PARENT_COUNT);
     parents.sortFrom(firstIndex);
-    estimator.setQuery(vector, SpaceType.L2, 0);
+    estimator.setQuery(vector, SpaceType.L2);
     candidates.truncate(0);
     float threshold = Float.NEGATIVE_INFINITY;
     for (int i = parents.getSize() - 1; i >= firstIndex; i--) {
       int parent = parents.getNumber(i);
-      estimator.setCentroid(parentCosines[parent]);
+      estimator.setCentroid(parentCosines[parent], /* marginDeviations= */ 0);
       codebook
           .getCellEntries()
           .collectEntries(

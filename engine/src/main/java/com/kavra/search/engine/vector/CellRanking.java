@@ -2,10 +2,9 @@ package com.kavra.search.engine.vector;
 
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.model.vector.SpaceType;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cells of a codebook for one query, best first.
@@ -22,11 +21,6 @@ public final class CellRanking {
   /** The margin of a bound. A row is demoted only if the errors of both its entries are higher. */
   private static final float ENTRY_MARGIN_DEVIATIONS = 1.7f;
 
-  private static final float CELL_MARGIN_DEVIATIONS = 0.5f;
-
-  private static final int FIRST_SELECTION_COUNT = 64;
-  private static final int SELECTION_GROWTH = 4;
-
   private final Codebook codebook;
   private final DecodedRow query;
   private final SpaceType space;
@@ -34,26 +28,19 @@ public final class CellRanking {
   private final DecodedRow candidate;
   private final int[] entry;
   private final CellAssigner assigner;
-
-  /** By cell, the bound of the centroid's similarity. */
-  private final float[] centroidBounds;
-
-  /** The first cell of a row that equals the query. It has no limit, so a vector finds itself. */
-  private final int ownCell;
-
+  private final CellOrder order;
   private final float gain;
   private float intercept;
 
-  /** The similarity that a calibrated offset of 1 stands for. */
+  /** The similarity that a calibrated offset of 1 stands for. Unknown with a route. */
   private float offsetUnit;
 
-  /** The best cells that were not taken, in ascending order of their bounds. */
-  private final ScoredList selection = new ScoredList();
-
-  private final FixedBitSet takenCells;
-  private int takenCount;
-
   public CellRanking(Codebook codebook, DecodedRow query) {
+    this(codebook, query, /* route= */ null);
+  }
+
+  /** {@code route} comes from {@link #createRoute}, for the same codebook and query. */
+  public CellRanking(Codebook codebook, DecodedRow query, @Nullable CellRoute route) {
     this.codebook = codebook;
     this.query = query;
     RowFormat format = codebook.getFormat();
@@ -62,13 +49,24 @@ public final class CellRanking {
     candidate = new DecodedRow(format);
     entry = new int[EntryEncoder.countWords(format)];
     assigner = new CellAssigner(codebook);
-    ownCell = assigner.findFirstCell(query);
     estimator = new EntryEstimator(format);
-    centroidBounds = new float[codebook.getCellCount()];
-    takenCells = new FixedBitSet(codebook.getCellCount());
-    estimateCentroids();
-    centroidBounds[ownCell] = Float.POSITIVE_INFINITY;
-    estimator.setQuery(query, space, ENTRY_MARGIN_DEVIATIONS);
+    estimator.setQuery(query, space);
+    if (route == null) {
+      int ownCell = assigner.findFirstCell(query);
+      float[] parentCosines = assigner.copyParentCosines();
+      order = new CellOrder(codebook, query, estimator, ownCell, parentCosines);
+      computeIntercept(parentCosines);
+    } else {
+      order = new CellOrder(codebook, query, estimator, route);
+      intercept = route.intercept();
+    }
+  }
+
+  /** Returns the first {@code cellCount} cells for the query {@code row}. */
+  public static CellRoute createRoute(Codebook codebook, byte[] row, int cellCount) {
+    CellRanking ranking =
+        new CellRanking(codebook, new DecodedRow(codebook.getFormat()).setRow(row, 0));
+    return ranking.order.createRoute(cellCount, ranking.intercept);
   }
 
   /** A cell that a search reads, with the cosine of its centroid to the query. */
@@ -80,24 +78,13 @@ public final class CellRanking {
 
   /** Returns the number of cells that {@link #takeProbes} has passed. */
   public int getTakenCount() {
-    return takenCount;
+    return order.getTakenCount();
   }
 
-  /**
-   * Returns a value that the limit of no cell exceeds which was not taken; negative infinity if all
-   * were.
-   */
-  public float peekLimit() {
-    if (selection.getSize() == 0 && takenCount < centroidBounds.length) {
-      selectCells(Math.max(FIRST_SELECTION_COUNT, takenCount * SELECTION_GROWTH));
-    }
-    return selection.getSize() == 0
-        ? Float.NEGATIVE_INFINITY
-        : toLimit(selection.getScore(selection.getSize() - 1));
-  }
-
+  /** Returns whether no cell that was not taken has a limit that reaches {@code threshold}. */
   public boolean isExhausted(float threshold) {
-    return takenCount == centroidBounds.length || peekLimit() < threshold;
+    return order.getTakenCount() == codebook.getCellCount()
+        || toLimit(order.peekBound()) < threshold;
   }
 
   /**
@@ -105,22 +92,18 @@ public final class CellRanking {
    * threshold}.
    */
   public List<Probe> takeProbes(int count, float threshold) {
-    IntArrayList cells = new IntArrayList(count);
-    int sum = 0;
-    while (cells.size() < count && !isExhausted(threshold)) {
-      int cell = selection.getNumber(selection.getSize() - 1);
-      selection.truncate(selection.getSize() - 1);
-      takenCells.set(cell);
-      takenCount++;
-      cells.add(cell);
+    ScoredList cells = new ScoredList();
+    while (cells.getSize() < count && !isExhausted(threshold)) {
+      cells.add(order.peekBound(), order.takeCell());
     }
-    for (int i = 0; i < cells.size(); i++) {
-      sum += codebook.getCells().touchRow(cells.getInt(i));
+    int sum = 0;
+    for (int i = 0; i < cells.getSize(); i++) {
+      sum += codebook.getCells().touchRow(cells.getNumber(i));
     }
     Prefetch.consume(sum);
-    List<Probe> probes = new ArrayList<>(cells.size());
-    for (int i = 0; i < cells.size(); i++) {
-      Probe probe = createProbe(cells.getInt(i));
+    List<Probe> probes = new ArrayList<>(cells.getSize());
+    for (int i = 0; i < cells.getSize(); i++) {
+      Probe probe = createProbe(cells.getNumber(i), cells.getScore(i));
       if (probe.limit >= threshold) {
         probes.add(probe);
       }
@@ -130,10 +113,9 @@ public final class CellRanking {
 
   /** Returns a value that no cap of a row in the cells {@code pair} exceeds. */
   public float computeMaxCap(long pair) {
+    float[] bounds = order.getBounds();
     return toLimit(
-        Math.max(
-            centroidBounds[CellPair.getFirstCell(pair)],
-            centroidBounds[CellPair.getSecondCell(pair)]));
+        Math.max(bounds[CellPair.getFirstCell(pair)], bounds[CellPair.getSecondCell(pair)]));
   }
 
   /** Returns the cells of a row that no leaf has assigned yet. */
@@ -157,14 +139,14 @@ public final class CellRanking {
    */
   public void collectEntries(
       Probe probe, EntryTable table, int start, int end, float threshold, ScoredList results) {
-    estimator.setCentroid(probe.cosine);
+    estimator.setCentroid(probe.cosine, ENTRY_MARGIN_DEVIATIONS);
     table.collectEntries(start, end, estimator, threshold, probe.limit, results);
   }
 
   /** The same for entries that follow each other in a range of {@code words}. */
   void collectEntries(
       Probe probe, int[] words, int start, int end, float threshold, ScoredList results) {
-    estimator.setCentroid(probe.cosine);
+    estimator.setCentroid(probe.cosine, ENTRY_MARGIN_DEVIATIONS);
     for (int offset = start; offset < end; offset += entry.length) {
       float bound = estimator.computeBound(words, offset, 1);
       if (bound >= threshold) {
@@ -186,16 +168,21 @@ public final class CellRanking {
   private float computeCap(int cell) {
     Probe probe = createProbe(cell);
     codebook.encodeEntry(candidate, cell, 0, entry);
-    estimator.setCentroid(probe.cosine);
+    estimator.setCentroid(probe.cosine, ENTRY_MARGIN_DEVIATIONS);
     return Math.min(probe.limit, estimator.computeBound(entry, 0, 1));
   }
 
   private Probe createProbe(int cell) {
+    return createProbe(cell, order.computeBound(cell));
+  }
+
+  private Probe createProbe(int cell, float centroidBound) {
     Centroids cells = codebook.getCells();
     float cosine = cells.computeCosine(query, cell);
     float similarity =
-        Math.min(centroidBounds[cell], query.toSimilarity(space, cosine, cells.getNorm(cell)));
-    return new Probe(cell, cosine, cell == ownCell ? Float.POSITIVE_INFINITY : toLimit(similarity));
+        Math.min(centroidBound, query.toSimilarity(space, cosine, cells.getNorm(cell)));
+    return new Probe(
+        cell, cosine, cell == order.getOwnCell() ? Float.POSITIVE_INFINITY : toLimit(similarity));
   }
 
   private float toLimit(float centroidSimilarity) {
@@ -203,25 +190,21 @@ public final class CellRanking {
   }
 
   /** The mean similarity of the parents is the origin of the limits, in any space. */
-  private void estimateCentroids() {
-    estimator.setQuery(query, space, CELL_MARGIN_DEVIATIONS);
+  private void computeIntercept(float[] parentCosines) {
     Centroids parents = codebook.getParents();
     double sum = 0;
     double normSum = 0;
     for (int parent = 0; parent < parents.getCount(); parent++) {
       int start = codebook.getParentStart(parent);
       int end = codebook.getParentStart(parent + 1);
-      float cosine = parents.computeCosine(query, parent);
-      double similarity = query.toSimilarity(space, cosine, parents.getNorm(parent));
+      double similarity = query.toSimilarity(space, parentCosines[parent], parents.getNorm(parent));
       sum += similarity * (end - start);
       normSum += parents.getNorm(parent) * (end - start);
-      estimator.setCentroid(cosine);
-      codebook.getCellEntries().computeBounds(start, end, estimator, centroidBounds);
     }
-    double mean = sum / centroidBounds.length;
+    double mean = sum / codebook.getCellCount();
     // The distance from the mean to the similarity of a row that has the query's direction.
     double range =
-        space == SpaceType.L2 ? -mean : query.getNorm() * normSum / centroidBounds.length - mean;
+        space == SpaceType.L2 ? -mean : query.getNorm() * normSum / codebook.getCellCount() - mean;
     Codebook.Calibration calibration = codebook.getCalibration();
     // Rows that differ mainly in their norms have almost no such range.
     offsetUnit =
@@ -232,20 +215,5 @@ public final class CellRanking {
                     ? query.getNorm() * Math.sqrt(calibration.distortion())
                     : 0);
     intercept = (float) (mean - gain * mean + calibration.offset() * offsetUnit);
-  }
-
-  private void selectCells(int count) {
-    float threshold = Float.NEGATIVE_INFINITY;
-    for (int cell = 0; cell < centroidBounds.length; cell++) {
-      if (centroidBounds[cell] >= threshold && !takenCells.get(cell)) {
-        selection.add(centroidBounds[cell], cell);
-        if (selection.getSize() == 2 * count) {
-          selection.retainBest(count);
-          threshold = selection.getScore(0);
-        }
-      }
-    }
-    selection.retainBest(count);
-    selection.sortFrom(0);
   }
 }

@@ -157,6 +157,18 @@ public final class Codebook {
     return parentStarts[parent];
   }
 
+  int findParent(int cell) {
+    int parent = Arrays.binarySearch(parentStarts, cell);
+    if (parent < 0) {
+      return -parent - 2;
+    }
+    // A parent may have no cells.
+    while (parentStarts[parent + 1] == cell) {
+      parent++;
+    }
+    return parent;
+  }
+
   EntryTable getCellEntries() {
     return cellEntries;
   }

@@ -39,7 +39,6 @@ final class EntryEstimator {
   private final float[] blockBounds = new float[BLOCK_ENTRY_COUNT];
   private int[] blockWords = {};
   private float productWeight;
-  private float marginDeviations;
 
   // The coefficients of computeBound, which the kernels read.
   float centroidWeight;
@@ -55,8 +54,7 @@ final class EntryEstimator {
     levels = new byte[format.getWidth()];
   }
 
-  void setQuery(DecodedRow query, SpaceType space, float newMarginDeviations) {
-    marginDeviations = newMarginDeviations;
+  void setQuery(DecodedRow query, SpaceType space) {
     double step = LEVEL_STEP / Math.sqrt(levels.length);
     int multiple = (int) (query.getScale() / step * (1 << Short.SIZE));
     byte[] row = query.getRow();
@@ -88,7 +86,7 @@ final class EntryEstimator {
   }
 
   /** Prepares for the entries of a centroid that has {@code cosine} to the query. */
-  void setCentroid(float cosine) {
+  void setCentroid(float cosine, float marginDeviations) {
     double margin =
         marginDeviations
             * Math.sqrt(SIGN_VARIANCE * Math.max(0, 1 - cosine * cosine) + LEVEL_VARIANCE);

@@ -28,6 +28,11 @@ public record EntryTable(MemorySegment blocks, int wordCount) {
         * EntryEstimator.BLOCK_WORD_BYTES;
   }
 
+  /** Returns where the block with the entry at {@code position} starts. */
+  public static long computeBlockOffset(int position, int wordCount) {
+    return computeOffset(position & -BLOCK_ENTRY_COUNT, 0, wordCount);
+  }
+
   /** Returns a table with a copy of {@code blocks}, which the garbage collector frees. */
   static EntryTable copyBlocks(byte[] blocks, int wordCount) {
     return new EntryTable(
@@ -86,6 +91,11 @@ public record EntryTable(MemorySegment blocks, int wordCount) {
           from,
           Math.min(end, first + BLOCK_ENTRY_COUNT) - from);
     }
+  }
+
+  float computeBound(int position, EntryEstimator estimator) {
+    var _ = estimator.scanBlock(blocks, computeBlockOffset(position, wordCount), 0);
+    return estimator.getBlockBounds()[position % BLOCK_ENTRY_COUNT];
   }
 
   /** Loads the start of the block of {@code position} into the cache. The result has no meaning. */

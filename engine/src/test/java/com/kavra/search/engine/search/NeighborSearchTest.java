@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.Maps;
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.io.DamagedFileException;
 import com.kavra.search.engine.search.VectorFixture.Item;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.junit.jupiter.api.Test;
@@ -300,6 +302,76 @@ final class NeighborSearchTest {
       assertThat(fixture.search(request)).hasSize(template.contains("must_not") ? 0 : 1);
 
       fixture.indexItem("a", new Item(1, "x", new float[] {1, 0}, List.of()));
+
+      assertThatThrownBy(() -> fixture.search(request))
+          .hasMessageContaining("has changed since it was selected");
+    }
+  }
+
+  /** Some documents have no vector, so the file of rows has its tables. */
+  @ParameterizedTest
+  @ValueSource(strings = {".cells0-", ".vectors0"})
+  void damageNeverChangesAnAnswer(String extension) throws IOException {
+    try (VectorFixture fixture =
+        new VectorFixture(directory, new VectorSpace(2, SpaceType.L2), 1)) {
+      fixture.replaceCodebook();
+      for (int i = 0; i < 450; i++) {
+        fixture.indexItem(
+            "id" + i, new Item(1, "x", i % 3 == 0 ? null : fixture.generateVector(), List.of()));
+      }
+      fixture.harness.runAllTasks();
+      List<KnnClause> clauses =
+          Stream.generate(
+                  () -> createClause("vector", fixture.generateVector(), 100, FILTERS.getFirst()))
+              .limit(3)
+              .toList();
+      // The engine gives out no further snapshot once it has found damage.
+      EngineSnapshot snapshot = fixture.harness.getEngine().createSnapshot();
+      Supplier<List<List<Neighbor>>> search =
+          () ->
+              clauses.stream()
+                  .map(each -> fixture.findNeighbors(each, SearchScope.ALL_PARTITIONS, snapshot))
+                  .toList();
+      List<List<Neighbor>> expected = search.get();
+      int detectedCount = 0;
+      try (Stream<Path> files = Files.list(fixture.harness.getWorkingDirectory());
+          FileChannel channel =
+              FileChannel.open(
+                  files.filter(file -> file.toString().contains(extension)).findAny().orElseThrow(),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE)) {
+        ByteBuffer bytes = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+        for (int i = 0; i < 200; i++) {
+          byte[] original = new byte[1 << fixture.random.nextInt(11)];
+          int offset = fixture.random.nextInt(bytes.capacity() - original.length);
+          bytes.get(offset, original).put(offset, new byte[original.length]);
+          try {
+            assertThat(search.get()).as("damage at offset %d", offset).isEqualTo(expected);
+          } catch (DamagedFileException _) {
+            detectedCount++;
+          }
+          bytes.put(offset, original);
+        }
+        assertThat(search.get()).isEqualTo(expected);
+      } finally {
+        snapshot.release();
+      }
+      assertThat(detectedCount).isGreaterThan(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'min_score':0.9", "'max_distance':1"})
+  void replacedVectorBeyondTheLimitIsNeverAccepted(String limit) throws IOException {
+    try (VectorFixture fixture =
+        new VectorFixture(directory, new VectorSpace(2, SpaceType.L2), 1)) {
+      fixture.indexItem("a", new Item(1, "x", new float[] {0, 0}, List.of()));
+      SearchRequest request =
+          fixture.resolveSearch(
+              "{'query':{'knn':{'vector':{'vector':[0,0],%s}}}}".formatted(limit),
+              /* requiresSameVectors= */ false);
+
+      fixture.indexItem("a", new Item(1, "x", new float[] {9, 0}, List.of()));
 
       assertThatThrownBy(() -> fixture.search(request))
           .hasMessageContaining("has changed since it was selected");

@@ -15,6 +15,7 @@ import com.kavra.search.engine.search.plan.WeightTable;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.storage.EngineHarness;
 import com.kavra.search.engine.storage.state.EngineSettings;
+import com.kavra.search.engine.vector.CellRanking;
 import com.kavra.search.engine.vector.Codebook;
 import com.kavra.search.engine.vector.CodebookTrainer;
 import com.kavra.search.engine.vector.RowFormat;
@@ -197,6 +198,11 @@ final class VectorFixture implements AutoCloseable {
   }
 
   List<Neighbor> findNeighbors(KnnClause clause, Predicate<PartitionId> partitions) {
+    return readSnapshot(snapshot -> findNeighbors(clause, partitions, snapshot));
+  }
+
+  List<Neighbor> findNeighbors(
+      KnnClause clause, Predicate<PartitionId> partitions, EngineSnapshot snapshot) {
     FieldMapping field = getField(clause.field());
     SearchQuery filter =
         clause.filterJson() == null
@@ -213,9 +219,12 @@ final class VectorFixture implements AutoCloseable {
                 field,
                 new QueryCompiler(schema, new WeightTable(schema), 0, /* isDerived= */ false)),
             clause.expandsElements(),
-            codebook);
-    return readSnapshot(
-        snapshot -> searcher.startNeighborSearch(query, snapshot, partitions).runToCompletion());
+            codebook,
+            codebook == null || random.nextBoolean()
+                ? null
+                : CellRanking.createRoute(
+                    codebook, format.encodeRow(clause.vector(), 0), 1 + random.nextInt(100)));
+    return searcher.startNeighborSearch(query, snapshot, partitions).runToCompletion();
   }
 
   /** Returns the search that a coordinator derives from {@code json}. */

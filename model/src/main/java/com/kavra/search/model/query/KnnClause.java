@@ -68,7 +68,7 @@ public record KnnClause(
   }
 
   /** Returns this query for the documents that also match the query {@code json}. */
-  KnnClause withAddedFilter(byte[] json) {
+  public KnnClause withAddedFilter(byte[] json) {
     return new KnnClause(
         field,
         vector,
@@ -103,7 +103,10 @@ public record KnnClause(
     return minScore == null ? Float.NEGATIVE_INFINITY : space.findMinSimilarity(minScore);
   }
 
-  /** Returns the replacement of this query by the one that matches {@code neighbors}. */
+  /**
+   * Returns the replacement of this query by the one that matches {@code neighbors}. A limit on the
+   * distance always requires the same vectors, because a new one may be beyond it.
+   */
   public WrappedQuery createReplacement(
       byte[] row, List<Neighbor> neighbors, boolean requiresSameVectors) {
     ObjectNode query = Json.MAPPER.createObjectNode();
@@ -113,7 +116,9 @@ public record KnnClause(
             .putObject(field)
             .put(NEIGHBORS_KEY, Neighbor.LIST_CODEC.encode(neighbors))
             .put(ROW_KEY, row)
-            .put(REQUIRES_SAME_VECTORS_KEY, requiresSameVectors)
+            .put(
+                REQUIRES_SAME_VECTORS_KEY,
+                requiresSameVectors || minScore != null || maxDistance != null)
             .put("boost", boost);
     if (filterJson != null) {
       options.putRawValue("filter", new RawValue(new String(filterJson, UTF_8)));

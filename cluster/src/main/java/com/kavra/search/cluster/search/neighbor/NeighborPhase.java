@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.neighbor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.kavra.search.cluster.search.fanout.ReadPlan;
@@ -12,6 +13,7 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.model.query.KnnClause;
+import com.kavra.search.model.query.WrappedQuery;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.vector.CodebookVersions;
 import com.kavra.search.model.vector.Neighbor;
@@ -20,7 +22,6 @@ import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,25 +110,29 @@ public record NeighborPhase(
                   REPLACEMENT_BYTES_PER_NEIGHBOR_BYTE * byteCount + 2L * search.json().length);
               return searchClass == SearchClass.SIMPLE
                       && search.json().length <= MAX_INLINE_JSON_BYTES
-                  ? completedFuture(replaceClauses(rows, neighbors, requiresSameVectors))
+                  ? completedFuture(
+                      replaceClauses(rows, neighbors, aliasFilter, requiresSameVectors))
                   : scope.submitTask(
                       ResumableTask.fromStep(
-                          () -> replaceClauses(rows, neighbors, requiresSameVectors)));
+                          () -> replaceClauses(rows, neighbors, aliasFilter, requiresSameVectors)));
             });
   }
 
   private ParsedSearch replaceClauses(
-      List<byte[]> rows, List<List<Neighbor>> neighbors, boolean requiresSameVectors) {
-    return search.replaceKnnClauses(
-        IntStream.range(0, rows.size())
-            .mapToObj(
-                index ->
-                    search
-                        .knnClauses()
-                        .get(index)
-                        .createReplacement(
-                            rows.get(index), neighbors.get(index), requiresSameVectors))
-            .toList());
+      List<byte[]> rows,
+      List<List<Neighbor>> neighbors,
+      @Nullable String aliasFilter,
+      boolean requiresSameVectors) {
+    List<WrappedQuery> replacements = new ArrayList<>();
+    for (KnnClause clause : search.knnClauses()) {
+      // A shard detects a neighbor that has left the filter, so that must include the alias's.
+      KnnClause filtered =
+          aliasFilter == null ? clause : clause.withAddedFilter(aliasFilter.getBytes(UTF_8));
+      int index = replacements.size();
+      replacements.add(
+          filtered.createReplacement(rows.get(index), neighbors.get(index), requiresSameVectors));
+    }
+    return search.replaceKnnClauses(replacements);
   }
 
   /**
@@ -169,6 +174,7 @@ public record NeighborPhase(
         nowMillis,
         clause.expandsElements(),
         plan.index().schema().getCodebookVersions(field.ordinal()).activeId(),
-        searchClass);
+        searchClass,
+        /* route= */ null);
   }
 }

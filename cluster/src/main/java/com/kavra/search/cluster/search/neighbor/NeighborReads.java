@@ -103,6 +103,20 @@ public final class NeighborReads {
   /** Returns the best {@code k} neighbors in the partitions of {@code plan}. */
   CompletableFuture<List<Neighbor>> findNeighbors(
       ReadScope scope, ReadPlan plan, NeighborRequest request) {
+    // Several shards would each scan the codebook. This node does not wait for one that it lacks.
+    Codebook codebook =
+        plan.routes().size() == 1 || request.codebookId() == CodebookVersions.NONE
+            ? null
+            : codebooks.obtainCodebook(request.codebookId()).getNow(Optional.empty()).orElse(null);
+    return codebook == null
+        ? readNeighbors(scope, plan, request)
+        : scope
+            .submitTask(ResumableTask.fromStep(() -> request.withRoute(codebook)))
+            .thenCompose(routed -> readNeighbors(scope, plan, routed));
+  }
+
+  private CompletableFuture<List<Neighbor>> readNeighbors(
+      ReadScope scope, ReadPlan plan, NeighborRequest request) {
     return scope
         .readPartitions(
             plan,
@@ -118,13 +132,13 @@ public final class NeighborReads {
                   NeighborReply.mergeReplies(
                       Lists.transform(replies, NodeReply::body), request.k());
               if (merged.lacksCodebook()) {
-                return findNeighbors(scope, plan, request.withoutShares(CodebookVersions.NONE));
+                return readNeighbors(scope, plan, request.withoutShares(CodebookVersions.NONE));
               }
               // The second read has new snapshots, so the ranks of the first are no threshold for
               // it.
               return merged.isComplete(request.k())
                   ? completedFuture(merged.neighbors())
-                  : findNeighbors(scope, plan, request.withoutShares(request.codebookId()));
+                  : readNeighbors(scope, plan, request.withoutShares(request.codebookId()));
             });
   }
 
@@ -191,7 +205,8 @@ public final class NeighborReads {
               request.minRank(),
               request.compileFilter(schema),
               request.expandsElements(),
-              codebook);
+              codebook,
+              request.route());
       return searcher
           .startNeighborSearch(query, snapshot, view.getPartitionFilter())
           .mapResult(neighbors -> NeighborReply.fromShard(neighbors, limit, request.k()));

@@ -6,6 +6,9 @@ import com.kavra.search.engine.search.ShardLimits;
 import com.kavra.search.engine.search.plan.NeighborFilter;
 import com.kavra.search.engine.search.plan.QueryCompiler;
 import com.kavra.search.engine.search.plan.WeightTable;
+import com.kavra.search.engine.vector.CellRanking;
+import com.kavra.search.engine.vector.CellRoute;
+import com.kavra.search.engine.vector.Codebook;
 import com.kavra.search.model.codec.BinaryWriter;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.model.codec.Json;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     {@code k}; otherwise 0
  * @param filterJson the filter of the query
  * @param nowMillis the meaning of {@code now} in the filters
+ * @param route the first cells of the codebook, if the coordinator has ranked them
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 record NeighborRequest(
@@ -38,8 +42,15 @@ record NeighborRequest(
     long nowMillis,
     boolean expandsElements,
     long codebookId,
-    SearchClass searchClass) {
+    SearchClass searchClass,
+    @Nullable CellRoute route) {
   private static final SearchClass[] SEARCH_CLASSES = SearchClass.values();
+  private static final int MIN_ROUTE_CELL_COUNT = 256;
+  private static final int ROUTE_CELLS_PER_NEIGHBOR = 4;
+  private static final int FILTERED_ROUTE_FACTOR = 4;
+
+  /** About 28 KB for each node. */
+  private static final int MAX_ROUTE_CELL_COUNT = 4096;
 
   static final Codec<NeighborRequest> CODEC =
       Codec.of(
@@ -55,7 +66,8 @@ record NeighborRequest(
                   .writeLong(request.nowMillis)
                   .writeBoolean(request.expandsElements)
                   .writeLong(request.codebookId)
-                  .writeEnum(request.searchClass),
+                  .writeEnum(request.searchClass)
+                  .writeNullable(request.route, CellRoute.CODEC::write),
           reader ->
               new NeighborRequest(
                   reader.readVarInt(),
@@ -68,7 +80,8 @@ record NeighborRequest(
                   reader.readLong(),
                   reader.readBoolean(),
                   reader.readLong(),
-                  reader.readEnum(SEARCH_CLASSES)));
+                  reader.readEnum(SEARCH_CLASSES),
+                  reader.readNullable(CellRoute.CODEC::read)));
 
   /** Returns this request for up to {@code k} neighbors from each shard. */
   NeighborRequest withoutShares(long newCodebookId) {
@@ -83,7 +96,28 @@ record NeighborRequest(
         nowMillis,
         expandsElements,
         newCodebookId,
-        searchClass);
+        searchClass,
+        newCodebookId == codebookId ? route : null);
+  }
+
+  /** Returns this request with more cells of {@code codebook} than most shards will probe. */
+  NeighborRequest withRoute(Codebook codebook) {
+    int cellCount =
+        (MIN_ROUTE_CELL_COUNT + ROUTE_CELLS_PER_NEIGHBOR * k)
+            * (filterJson == null && aliasFilter == null ? 1 : FILTERED_ROUTE_FACTOR);
+    return new NeighborRequest(
+        fieldOrdinal,
+        row,
+        k,
+        sharedDocumentCount,
+        minRank,
+        filterJson,
+        aliasFilter,
+        nowMillis,
+        expandsElements,
+        codebookId,
+        searchClass,
+        CellRanking.createRoute(codebook, row, Math.min(cellCount, MAX_ROUTE_CELL_COUNT)));
   }
 
   /** Returns the most neighbors that a shard of {@code documentCount} documents returns. */

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.neighbor;
 
 import com.kavra.search.engine.search.plan.NeighborFilter;
+import com.kavra.search.engine.vector.CellRoute;
 import com.kavra.search.engine.vector.Codebook;
 import com.kavra.search.model.mapping.FieldMapping;
 import org.jspecify.annotations.Nullable;
@@ -21,4 +22,5 @@ public record NeighborQuery(
     float minRank,
     NeighborFilter filter,
     boolean expandsElements,
-    @Nullable Codebook codebook) {}
+    @Nullable Codebook codebook,
+    @Nullable CellRoute route) {}

@@ -38,6 +38,9 @@ public final class NeighborSearch {
   private static final int PREFETCH_COUNT = 12;
   private static final int CANDIDATE_BYTES = 48;
 
+  /** The selection of cells while it grows, if a search takes all of them. */
+  private static final int CELL_BYTES = 24;
+
   /** An entry of an open hash set while the set grows. */
   private static final int VISITED_BYTES = 16;
 
@@ -102,8 +105,8 @@ public final class NeighborSearch {
   public List<Neighbor> findNeighbors() {
     Codebook codebook = definition.codebook();
     if (codebook != null && !leaves.isEmpty()) {
-      CurrentTask.reserveMemory((long) codebook.getCellCount() * CANDIDATE_BYTES);
-      ranking = new CellRanking(codebook, query);
+      CurrentTask.reserveMemory((long) codebook.getCellCount() * CELL_BYTES);
+      ranking = new CellRanking(codebook, query, definition.route());
       searchCells(ranking);
     }
     for (NeighborLeaf leaf : leaves) {

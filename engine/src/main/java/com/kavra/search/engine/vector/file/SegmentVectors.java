@@ -119,7 +119,7 @@ public final class SegmentVectors {
       for (Codebook codebook : listMissingCodebooks(field.getKey(), field.getValue(), codebooks)) {
         byteCount +=
             codebook.getMemoryBytes()
-                + rowCount * Long.BYTES
+                + (rowCount + codebook.getCellCount()) * Long.BYTES
                 + EntryTable.computeBytes(
                     2 * rowCount, EntryEncoder.countWords(codebook.getFormat()));
       }

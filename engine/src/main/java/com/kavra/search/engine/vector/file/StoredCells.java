@@ -30,9 +30,10 @@ import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inverted file of one field in a segment, for one codebook. The file has the codebook's id,
- * its number of cells and perhaps its bytes, then the {@link CellPair} of each row, the first entry
- * of each cell, and the {@link EntryTable}, whose payloads are rows. Thread-safe.
+ * The inverted file of one field in a segment, for one codebook. The file has the codebook's id and
+ * perhaps its bytes, then the {@link CellPair} of each row, the {@link EntryTable}, whose payloads
+ * are rows, and a directory. That has the first entry and the {@linkplain CellChecksums checksum}
+ * of each cell, and then the number of entries. Thread-safe.
  */
 final class StoredCells implements CellIndex {
   /**
@@ -53,7 +54,7 @@ final class StoredCells implements CellIndex {
   private final int rowCount;
   private final MemorySegment mapping;
   private final long pairsOffset;
-  private final long startsOffset;
+  private final long directoryOffset;
   private final EntryTable entries;
 
   /** Keeps the copy in the node's cache. */
@@ -66,11 +67,10 @@ final class StoredCells implements CellIndex {
     this.fileName = fileName;
     this.rowCount = rowCount;
     damageRecorder = directory.getDamageRecorder();
-    int cellCount;
     try (IndexInput input = directory.getDirectory().openInput(fileName, IOContext.READONCE)) {
       VectorFiles.CELLS_FORMAT.checkHeader(input);
       codebookId = input.readLong();
-      cellCount = input.readVInt();
+
       int copyBytes = input.readVInt();
       pairsOffset = input.getFilePointer() + copyBytes;
       codebook =
@@ -79,10 +79,11 @@ final class StoredCells implements CellIndex {
               : loadCodebook(input, copyBytes, directory.getCodebooks().getCache());
     }
     mapping = VectorFiles.mapFile(directory, fileName, arena);
-    startsOffset = pairsOffset + (long) rowCount * Long.BYTES;
     long entriesOffset =
         IndexOutput.alignOffset(
-            startsOffset + (cellCount + 1L) * Integer.BYTES, EntryTable.ALIGNMENT_BYTES);
+            pairsOffset + (long) rowCount * Long.BYTES, EntryTable.ALIGNMENT_BYTES);
+    directoryOffset =
+        entriesOffset + EntryTable.computeBytes(2L * rowCount, EntryEncoder.countWords(format));
     entries = new EntryTable(mapping.asSlice(entriesOffset), EntryEncoder.countWords(format));
   }
 
@@ -100,7 +101,7 @@ final class StoredCells implements CellIndex {
     int[] sortedRows = sortRows(pairs, starts);
     try (IndexOutput output = VectorFiles.CELLS_FORMAT.createOutput(directory, fileName)) {
       output.writeLong(codebook.getId());
-      output.writeVInt(codebook.getCellCount());
+
       byte[] copy =
           pairs.length >= MIN_ROWS_PER_COPIED_CELL * codebook.getCellCount()
               ? codebook.encode()
@@ -110,9 +111,8 @@ final class StoredCells implements CellIndex {
       for (long pair : pairs) {
         output.writeLong(pair);
       }
-      for (int start : starts) {
-        output.writeInt(start);
-      }
+      CellChecksums checksums =
+          new CellChecksums(starts, EntryEncoder.countWords(codebook.getFormat()));
       output.alignFilePointer(EntryTable.ALIGNMENT_BYTES);
       long stepBytes =
           EntryTable.computeBytes(ENTRIES_PER_STEP, EntryEncoder.countWords(codebook.getFormat()));
@@ -131,7 +131,15 @@ final class StoredCells implements CellIndex {
                                   step * ENTRIES_PER_STEP,
                                   check)))
               .iterator(),
-          blocks -> output.writeBytes(blocks, blocks.length));
+          blocks -> {
+            output.writeBytes(blocks, blocks.length);
+            checksums.addBlocks(blocks);
+          });
+      for (int cell = 0; cell < codebook.getCellCount(); cell++) {
+        output.writeInt(starts[cell]);
+        output.writeInt(checksums.getChecksum(cell));
+      }
+      output.writeInt(sortedRows.length);
       CodecUtil.writeFooter(output);
     }
   }
@@ -165,19 +173,19 @@ final class StoredCells implements CellIndex {
       float threshold,
       int rowLimit,
       ScoredList results) {
-    int firstResult = results.getSize();
+
     for (int i = 0; i < probes.size(); i++) {
       if (i % PREFETCH_COUNT == 0) {
         prefetchCells(probes.subList(i, Math.min(probes.size(), i + PREFETCH_COUNT)));
       }
       CellRanking.Probe probe = probes.get(i);
-      ranking.collectEntries(
-          probe, entries, getStart(probe.cell()), getStart(probe.cell() + 1), threshold, results);
-    }
-    for (int i = firstResult; i < results.getSize(); i++) {
-      if (Integer.compareUnsigned(results.getNumber(i), rowCount) >= 0) {
-        throw damageRecorder.recordDamage(fileName, "an entry refers to no row");
+      int start = getStart(probe.cell());
+      int end = getStart(probe.cell() + 1);
+      if (CellChecksums.computeChecksum(entries, probe.cell(), start, end)
+          != mapping.get(VectorFiles.INT, getDirectoryOffset(probe.cell()) + Integer.BYTES)) {
+        throw damageRecorder.recordDamage(fileName, "checksum mismatch in cell " + probe.cell());
       }
+      ranking.collectEntries(probe, entries, start, end, threshold, results);
     }
   }
 
@@ -194,8 +202,12 @@ final class StoredCells implements CellIndex {
     Prefetch.consume(sum);
   }
 
+  private long getDirectoryOffset(int cell) {
+    return directoryOffset + 2L * cell * Integer.BYTES;
+  }
+
   private int getStart(int cell) {
-    int start = mapping.get(VectorFiles.INT, startsOffset + (long) cell * Integer.BYTES);
+    int start = mapping.get(VectorFiles.INT, getDirectoryOffset(cell));
     if (start < 0 || start > 2 * rowCount) {
       throw damageRecorder.recordDamage(fileName, "cell " + cell + " starts at no entry");
     }

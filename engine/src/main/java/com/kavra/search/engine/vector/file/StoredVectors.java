@@ -8,6 +8,7 @@ import com.kavra.search.engine.vector.CellIndex;
 import com.kavra.search.engine.vector.Codebook;
 import com.kavra.search.engine.vector.FieldVectors;
 import com.kavra.search.engine.vector.RowFormat;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of one field in a segment. The file has the row format, the numbers of documents and
  * rows, a flag for whether each document has exactly one row, and the rows. Without that flag, the
- * document of each row and the first row of each document follow. The checksum of a row is masked
- * with its document, so it verifies those tables too. Thread-safe.
+ * document of each row and the first row of each document follow. Each of those numbers has a
+ * checksum, and that of a row is masked with its document. Thread-safe.
  */
 final class StoredVectors implements FieldVectors {
   private final String fileName;
@@ -55,7 +56,7 @@ final class StoredVectors implements FieldVectors {
     }
     mapping = VectorFiles.mapFile(directory, fileName, arena);
     documentsOffset = getOffset(rowCount);
-    firstRowsOffset = documentsOffset + (long) rowCount * Integer.BYTES;
+    firstRowsOffset = documentsOffset + (long) rowCount * Long.BYTES;
     for (String extension : files.extensions()) {
       if (extension.startsWith(VectorFiles.getCellsPrefix(fieldOrdinal))) {
         StoredCells cells =
@@ -84,10 +85,10 @@ final class StoredVectors implements FieldVectors {
       }
       if (!selection.isDense()) {
         for (int row = 0; row < selection.getRowCount(); row++) {
-          output.writeInt(selection.getDocument(row));
+          output.writeLong(addChecksum(row, selection.getDocument(row)));
         }
         for (int document = 0; document < selection.getDocumentCount(); document++) {
-          output.writeInt(selection.getFirstRow(document));
+          output.writeLong(addChecksum(document, selection.getFirstRow(document)));
         }
       }
       CodecUtil.writeFooter(output);
@@ -117,20 +118,12 @@ final class StoredVectors implements FieldVectors {
     if (document >= documentCount) {
       return rowCount;
     }
-    return isDense
-        ? document
-        : checkNumber(
-            mapping.get(VectorFiles.INT, firstRowsOffset + (long) document * Integer.BYTES),
-            rowCount + 1);
+    return isDense ? document : readNumber(firstRowsOffset, document);
   }
 
   @Override
   public int getDocument(int row) {
-    return isDense
-        ? row
-        : checkNumber(
-            mapping.get(VectorFiles.INT, documentsOffset + (long) row * Integer.BYTES),
-            documentCount);
+    return isDense ? row : readNumber(documentsOffset, row);
   }
 
   @Override
@@ -161,11 +154,16 @@ final class StoredVectors implements FieldVectors {
     return rowsOffset + (long) row * format.getRowBytes();
   }
 
-  private int checkNumber(int number, int limit) {
-    if (number < 0 || number >= limit) {
-      throw damageRecorder.recordDamage(
-          fileName, "the number " + number + " is not below " + limit);
+  private int readNumber(long tableOffset, int index) {
+    long stored = mapping.get(VectorFiles.LONG, tableOffset + (long) index * Long.BYTES);
+    if (stored != addChecksum(index, (int) stored)) {
+      throw damageRecorder.recordDamage(fileName, "checksum mismatch in a table at index " + index);
     }
-    return number;
+    return (int) stored;
+  }
+
+  private static long addChecksum(int index, int number) {
+    long bits = Integer.toUnsignedLong(number);
+    return HashCommon.mix(~((long) index << Integer.SIZE | bits)) << Integer.SIZE | bits;
   }
 }
