@@ -98,3 +98,8 @@ The 98 ms followed the first resume only, when that node sent all its searches t
 peer took 100 ms, since the hedge delay follows remote replies, and those had come only in overload. One search in 256 now goes to another replica.
 One clean run does not prove its gain. The slow windows of kills and restarts came while the new process was starting on the same machine; their cause
 was not found.
+
+## Writes resume within a second
+
+When a zone lost its power at full size, the write p99 was 1,196 ms, of which 800 were the first follower's timeout. It is now 600 ms, or three heartbeats, and the other follower grants its pre-vote after 450.
+A leader's own limits are unchanged. The price is an election after a stall of 600 to 800 ms, which already delayed the writes as long. `FailoverScenarioTest` bounds a write at 950 ms of simulated time, where it had 1,200.

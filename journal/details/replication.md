@@ -15,7 +15,7 @@ replicas. This page covers the modules `transport` and `replication`.
 | Fixed value | |
 |---|---|
 | Heartbeat interval | 200 ms |
-| Election timeout | 0.8 s for the first follower, and 0.16 s more for each further one; 0.8 to 1.6 s if no leader is known. It doubles after each failed election, up to 16 times. |
+| Election timeout | 0.6 s for the first follower, and 0.16 s more for each further one; 0.8 to 1.6 s if no leader is known. It doubles after each failed election, up to 16 times. |
 | A leader without a majority | refuses writes after 0.8 s, and steps down after 1.6 s |
 | Largest log entry | 16 MiB |
 | Checkpoint | after 256 MiB or 200,000 entries of log, or after 4 MiB and 10 idle seconds. It waits up to 30 s and 128 MiB for a large write buffer to be flushed. |

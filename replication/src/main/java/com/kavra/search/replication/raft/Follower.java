@@ -99,8 +99,7 @@ final class Follower implements Role {
   /** A little under the shortest timeout, so that the first member to time out gets its votes. */
   @Override
   public boolean hasLiveLeader(long nowNanos) {
-    return leader != null
-        && nowNanos - lastContactNanos < context.getElectionTimeoutNanos() * 3 / 4;
+    return leader != null && nowNanos - lastContactNanos < getLeaderTimeoutNanos(context) * 3 / 4;
   }
 
   long getLastContactNanos() {
@@ -119,9 +118,14 @@ final class Follower implements Role {
             .takeWhile(voter -> !voter.equals(context.getLocalNode()))
             .count();
     long stepNanos = context.getElectionTimeoutNanos() / STAGGER_STEPS_PER_TIMEOUT;
-    return context.getElectionTimeoutNanos()
+    return getLeaderTimeoutNanos(context)
         + rank * stepNanos
         + context.random().nextLong(stepNanos / 4);
+  }
+
+  /** Short enough for writes to resume within a second, after an election on a slow network. */
+  private static long getLeaderTimeoutNanos(RaftContext context) {
+    return context.getElectionTimeoutNanos() * 3 / 4;
   }
 
   private void receiveAppend(Append append) {

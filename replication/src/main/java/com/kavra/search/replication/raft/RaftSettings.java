@@ -6,8 +6,9 @@ import java.time.Duration;
 /**
  * Timeouts and sizes of the logs of one node.
  *
- * @param electionTimeout a follower starts an election after one to two of these without a leader,
- *     and a leader steps down after two without a majority
+ * @param electionTimeout a follower starts an election after three quarters of this without its
+ *     leader, or one to two of these without any, and a leader steps down after two without a
+ *     majority
  */
 public record RaftSettings(
     Duration heartbeatInterval, Duration electionTimeout, StorageSettings storage) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "seed {0}")
 @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
 final class FailoverScenarioTest {
-  private static final Duration MAX_WRITE_LATENCY = Duration.ofMillis(1200);
+  private static final Duration MAX_WRITE_LATENCY = Duration.ofMillis(950);
 
   private final Scenario scenario;
   private final SimulatedCluster cluster;
