@@ -126,5 +126,8 @@ That round trip was 2 ms on the idle network. It grew with the messages of the n
 
 In the simulation, with round trips of 2 to 4 ms and a reader each millisecond, a voter sends 335 questions a second in place of 667, and no reader waits 7 ms. Beside a paused peer none waits 11 ms.
 
+In a rehearsal with 12 copies, a search replica then still waited 3.3 ms for a round's start, and 3.7 ms for the slower of two answers where a voter had the faster after 2.1.
+It gets its frames from only a few coordinators. So the interval is now an average, with bursts of up to four rounds, and a replica asks all peers for as long as that takes no more questions than a saturated one sends.
+
 A search replica used to prefer the voter whose answer had completed its last majority. That is the slower of two, so it never left a slow voter. It now takes its two from those within twice the second-best median.
 Its rounds are 3 to 6 ms apart, where they were 3 ms plus a round trip. A round that no other follows is hedged after two medians, in place of four. With half of the answers, the median took twice as long to adapt to a slow network, so a far outlier now moves it by four steps.

@@ -345,6 +345,26 @@ final class GroupReplicaTest {
             .orElseThrow());
   }
 
+  /** Three readers arrive 1 ms apart in every 15 ms, and a round trip takes 2 to 4 ms. */
+  @Test
+  void learnerWithFewReadersStartsEachRoundAtOnceAndAsksEveryVoter() {
+    group.nodes.forEach(node -> node.getGroup().setLearners(List.of(spare.id)));
+    simulator.runFor(Duration.ofSeconds(1));
+    group.network.setMinDelay(Duration.ofMillis(1));
+    AtomicInteger questionCount = new AtomicInteger();
+    group.network.addListener(
+        it -> questionCount.addAndGet(it.typeName().equals(BARRIER_MESSAGE) ? 1 : 0));
+
+    for (int i = 0; i < 600; i++) {
+      questionCount.set(0);
+      var _ = spare.getGroup().awaitReadBarrier();
+      if (i >= 500) {
+        assertThat(questionCount).hasValue(3);
+      }
+      simulator.runFor(Duration.ofMillis(i % 3 == 2 ? 13 : 1));
+    }
+  }
+
   @Test
   void passesARoundWithTheAnswerToALaterOne() {
     Hold questions = group.network.holdMessages(it -> it.typeName().equals(BARRIER_MESSAGE));

@@ -32,12 +32,18 @@ public final class BarrierRoundScheduler {
 
   private static final int HEDGE_MULTIPLE_OF_MEDIAN = 2;
   private static final long MAX_FAST_ANSWER_NANOS = Duration.ofMillis(1).toNanos();
-  private static final int MAX_INTERVALS_BETWEEN_CONSECUTIVE_ROUNDS = 3;
+
   private static final Duration CHECK_INTERVAL = Duration.ofNanos(MIN_HEDGE_DELAY_NANOS);
 
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
   private static final int MAX_RATIO_TO_FAST_PEER = 2;
+
+  /**
+   * Unused intervals let this many further rounds start at once, as for frames that arrive close
+   * together.
+   */
+  private static final int MAX_BURST_ROUND_COUNT = 3;
 
   /** A request for one peer's applied index, on behalf of one round. */
   record Question(LeaderlessBarrier barrier, BarrierRound round, NodeId peer) {}
@@ -51,7 +57,11 @@ public final class BarrierRoundScheduler {
   // Guarded by this.
   private List<LeaderlessBarrier> waitingBarriers = new ArrayList<>();
   private Set<LeaderlessBarrier> activeBarriers = new LinkedHashSet<>();
+
+  /** The start of the last round, less the intervals that earlier ones left unused. */
   private long lastStartNanos;
+
+  private long intervalNanos;
   private boolean isStartScheduled;
   private SerialExecutor.@Nullable ScheduledTask scheduledCheck;
   private long activationCount;
@@ -86,11 +96,8 @@ public final class BarrierRoundScheduler {
     return answerTime.getMedianNanos() > MAX_FAST_ANSWER_NANOS;
   }
 
-  /**
-   * Returns whether a round that starts {@code gapNanos} after the last one can serve as its hedge.
-   */
-  boolean areRoundsConsecutive(long gapNanos) {
-    return gapNanos < MAX_INTERVALS_BETWEEN_CONSECUTIVE_ROUNDS * maxIntervalNanos;
+  long getMaxIntervalNanos() {
+    return maxIntervalNanos;
   }
 
   /** Returns the fastest {@code minCount} of {@code peers}, and those that are not much slower. */
@@ -113,7 +120,7 @@ public final class BarrierRoundScheduler {
       if (isStartScheduled) {
         return;
       }
-      long intervalNanos = isLearner ? computeLearnerIntervalNanos() : computeIntervalNanos();
+      intervalNanos = isLearner ? computeLearnerIntervalNanos() : computeIntervalNanos();
       long delayNanos = lastStartNanos + intervalNanos - timerExecutor.getMonotonicNanos();
       if (isUnderLoad && delayNanos > 0) {
         isStartScheduled = true;
@@ -126,11 +133,11 @@ public final class BarrierRoundScheduler {
 
   /** Slow answers, as from peers that poll, space the rounds by nearly a round trip. */
   private long computeIntervalNanos() {
-    long intervalNanos =
+    long nanos =
         Math.max(
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
             answerTime.getMedianNanos() - MedianEstimator.MIN_NANOS / 2);
-    return Math.min(intervalNanos, maxIntervalNanos);
+    return Math.min(nanos, maxIntervalNanos);
   }
 
   /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
@@ -145,7 +152,11 @@ public final class BarrierRoundScheduler {
       barriers = waitingBarriers;
       waitingBarriers = new ArrayList<>();
       isStartScheduled = false;
-      lastStartNanos = nowNanos;
+      lastStartNanos =
+          Math.clamp(
+              lastStartNanos + intervalNanos,
+              nowNanos - MAX_BURST_ROUND_COUNT * intervalNanos,
+              nowNanos);
     }
     List<Question> questions = new ArrayList<>();
     barriers.forEach(barrier -> barrier.startRound(nowNanos, questions));

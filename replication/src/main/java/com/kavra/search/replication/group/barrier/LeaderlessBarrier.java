@@ -49,6 +49,11 @@ public final class LeaderlessBarrier implements ReadBarrier {
    */
   private static final int ROUNDS_PER_PROBE = 8;
 
+  /** The longest time between two rounds that counts for their mean. */
+  private static final long MAX_GAP_NANOS = Duration.ofMillis(50).toNanos();
+
+  private static final int GAP_SMOOTHING_DIVISOR = 16;
+
   private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
 
   private final GroupId groupId;
@@ -67,6 +72,7 @@ public final class LeaderlessBarrier implements ReadBarrier {
   private @Nullable NodeId preferredPeer;
   private int slowRoundCount;
   private long lastStartNanos;
+  private long meanGapNanos = MAX_GAP_NANOS;
   private long stalledIndex = -1;
   private long stalledSinceNanos;
 
@@ -150,9 +156,11 @@ public final class LeaderlessBarrier implements ReadBarrier {
       scheduler.getPhaseTimes().recordDuration(Phase.BARRIER_START, nowNanos - unsentStartNanos);
       List<NodeId> peers =
           scheduler.isNetworkSlow()
-              ? selectPeersOnSlowNetwork(
-                  round, scheduler.areRoundsConsecutive(nowNanos - lastStartNanos))
+              ? selectPeersOnSlowNetwork(round)
               : round.selectFirstPeers(preferredPeer);
+      meanGapNanos +=
+          (Math.min(nowNanos - lastStartNanos, MAX_GAP_NANOS) - meanGapNanos)
+              / GAP_SMOOTHING_DIVISOR;
       lastStartNanos = nowNanos;
       addQuestions(round, peers, questions);
       needsNoPeer = peers.isEmpty();
@@ -232,17 +240,17 @@ public final class LeaderlessBarrier implements ReadBarrier {
   }
 
   /**
-   * Consecutive rounds ask the peers in turn, so that each round is the hedge of the previous one.
-   * A voter's round that no other follows soon asks them all. A learner's does not, because the few
-   * voters answer every learner.
+   * Asks all peers but the much slower ones, while that takes no more questions a second than a
+   * saturated replica sends. Frequent rounds ask them in turn, so that each is the hedge of the
+   * previous one.
    */
-  private List<NodeId> selectPeersOnSlowNetwork(BarrierRound round, boolean isUnderLoad) {
+  private List<NodeId> selectPeersOnSlowNetwork(BarrierRound round) {
     List<NodeId> allPeers = round.listPeers();
     int requiredCount = round.getRequiredPeerCount();
     List<NodeId> fastPeers = scheduler.selectFastPeers(allPeers, requiredCount);
     slowRoundCount++;
     List<NodeId> peers = new ArrayList<>(fastPeers);
-    if (isUnderLoad || !round.getVoters().current().contains(localNode)) {
+    if (meanGapNanos * requiredCount < scheduler.getMaxIntervalNanos() * peers.size()) {
       Collections.rotate(peers, slowRoundCount);
       peers.subList(requiredCount, peers.size()).clear();
     }
