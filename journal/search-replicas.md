@@ -49,3 +49,22 @@ Every copy applies every update. At about 17,000 searches a second, a learner sp
 applying, flushing and merging, which bounds what further copies can give.
 
 While nine nodes joined at 60% of the first peak, the worst search p99 of a 5 s window was 23 ms, and no request failed.
+
+## Nine search replicas on one leader
+
+The layout of 13 shards with 12 copies gives a leader 23,000 updates a second. Its rates are calculated from 63 bytes an update, as measured in a log of the main job.
+
+| The leader sends each second | Messages | MB |
+|---|---|---|
+| Entries, to 11 replicas, and conditional commits | 1,300 | 16 |
+| Replies to batches: directly, or [through aggregators](write-aggregation.md) | 3,000, or 300 | 0.3 |
+| Answers to barriers, and its own questions | At most 2,700 | |
+
+That is within [what one node carries](cost-of-a-message.md), so followers do not forward the log, and it is not compressed.
+
+A replica that catches up did not fit. It was sent 1 MiB at a time for as long as it stored them, which is several times what it can apply, and a copy of five minutes leaves 440 MB to read.
+`CatchUpPacer` now sends such reads in messages of 128 KiB, at 1.25 times the log's rate plus a share of 16 MiB a second. A fixed rate would never end under a bulk load. Voters and joiners are not paced, because a majority may wait for them.
+This was found by calculation, and is tested in simulated time only.
+
+On a shard of 1.5M listings at that rate, an update took 4.8 µs on the writer thread, 2.7 in flushes and merges, and 1.0 in the log, with no part over 0.6 on the writer.
+The 50 µs of the full-size run were mostly the messages and fixed costs of entries with 58 updates, and an entry has 230 here.

@@ -83,7 +83,7 @@ final class Leader implements Role {
     store.confirmCurrent();
     for (NodeId voter : member.getVoters()) {
       if (!voter.equals(context.getLocalNode())) {
-        replicators.put(voter, new Replicator(member, voter, /* isLearner= */ false));
+        replicators.put(voter, new Replicator(member, voter, /* learnerReadIntervals= */ null));
       }
     }
     appendEntry(new LogEntry.Configuration(term, firstIndexOfTerm, member.getVoters()));
@@ -241,7 +241,8 @@ final class Leader implements Role {
       appendEntry(new LogEntry.Configuration(term, metadata.getLastIndex() + 1, voters));
     } else {
       learners.removeLearner(added.getFirst());
-      Replicator joiner = new Replicator(member, added.getFirst(), /* isLearner= */ false);
+      Replicator joiner =
+          new Replicator(member, added.getFirst(), /* learnerReadIntervals= */ null);
       replicators.put(joiner.getFollower(), joiner);
       voterChange = new VoterChange(voters, joiner, future);
       joiner.sendHeartbeat(round);
@@ -396,6 +397,7 @@ final class Leader implements Role {
 
   private void appendEntry(LogEntry entry) {
     store.append(List.of(entry));
+    learners.recordAppend(entry);
     replicators.values().forEach(Replicator::sendUpdates);
     member.announceAppend(List.of(entry));
   }

@@ -1,6 +1,7 @@
 package com.kavra.search.replication.raft;
 
 import com.kavra.search.model.NodeId;
+import com.kavra.search.replication.log.LogEntry;
 import com.kavra.search.replication.raft.storage.DiskSpace;
 import java.util.Collection;
 import java.util.List;
@@ -14,10 +15,12 @@ import java.util.TreeMap;
  */
 final class LearnerReplicators {
   private final RaftMember member;
+  private final CatchUpPacer pacer;
   private final Map<NodeId, Replicator> replicators = new TreeMap<>();
 
   LearnerReplicators(RaftMember member) {
     this.member = member;
+    pacer = new CatchUpPacer(member.getContext().getMonotonicNanos());
   }
 
   /** Follows the member's list of learners, leaving out {@code votersAndJoiners}. */
@@ -35,7 +38,7 @@ final class LearnerReplicators {
       if (!votersAndJoiners.contains(node)
           && !node.equals(member.getContext().getLocalNode())
           && !replicators.containsKey(node)) {
-        Replicator replicator = new Replicator(member, node, /* isLearner= */ true);
+        Replicator replicator = new Replicator(member, node, this::computeReadIntervalNanos);
         replicators.put(node, replicator);
         replicator.sendHeartbeat(/* round= */ 0);
       }
@@ -51,6 +54,10 @@ final class LearnerReplicators {
     if (replicator != null) {
       replicator.stop();
     }
+  }
+
+  void recordAppend(LogEntry entry) {
+    pacer.recordAppend(entry.getSizeBytes(), member.getContext().getMonotonicNanos());
   }
 
   void sendHeartbeats() {
@@ -72,5 +79,10 @@ final class LearnerReplicators {
 
   void stop() {
     replicators.values().forEach(Replicator::stop);
+  }
+
+  private long computeReadIntervalNanos(long sizeBytes) {
+    return pacer.computeIntervalNanos(
+        sizeBytes, replicators.values().stream().filter(Replicator::isReadingDisk).count() + 1);
   }
 }

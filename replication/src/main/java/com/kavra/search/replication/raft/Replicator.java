@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a leader's log to one follower.
@@ -38,6 +40,7 @@ final class Replicator {
   private final LogMetadata metadata;
   private final NodeId follower;
   private final boolean isLearner;
+  private final @Nullable LongUnaryOperator learnerReadIntervals;
   private final long term;
   private final Deque<SentRange> sentRanges = new ArrayDeque<>();
   private final SendWindows.Window window;
@@ -51,6 +54,7 @@ final class Replicator {
   private long acknowledgedRound;
   private long lastContactNanos;
   private long lastResponseNanos;
+  private long nextReadNanos;
   private DiskSpace diskSpace = DiskSpace.SUFFICIENT;
   private boolean isPaused;
   private boolean isProbing = true;
@@ -64,8 +68,13 @@ final class Replicator {
 
   private boolean isStopped;
 
-  Replicator(RaftMember member, NodeId follower, boolean isLearner) {
-    this.isLearner = isLearner;
+  /**
+   * @param learnerReadIntervals for a learner, maps the bytes of a disk read to the nanoseconds
+   *     until the next; else null
+   */
+  Replicator(RaftMember member, NodeId follower, @Nullable LongUnaryOperator learnerReadIntervals) {
+    this.isLearner = learnerReadIntervals != null;
+    this.learnerReadIntervals = learnerReadIntervals;
     this.member = member;
     this.context = member.getContext();
     this.store = member.getStore();
@@ -77,6 +86,7 @@ final class Replicator {
     this.nextIndex = getLastSendableIndex() + 1;
     this.lastContactNanos = context.getMonotonicNanos();
     this.lastResponseNanos = lastContactNanos;
+    this.nextReadNanos = lastContactNanos;
   }
 
   NodeId getFollower() {
@@ -106,6 +116,10 @@ final class Replicator {
 
   DiskSpace getDiskSpace() {
     return diskSpace;
+  }
+
+  boolean isReadingDisk() {
+    return isReadingDisk;
   }
 
   /** While paused, the follower gets heartbeats but no entries. */
@@ -280,8 +294,21 @@ final class Replicator {
 
   private void readFromDisk() {
     isReadingDisk = true;
+    long remainingNanos = nextReadNanos - context.getMonotonicNanos();
+    if (remainingNanos > 0) {
+      context
+          .timerExecutor()
+          .schedule(
+              Duration.ofNanos(remainingNanos), () -> member.runIfActive(this::resumeReading));
+      return;
+    }
+    long startNanos = context.getMonotonicNanos();
     long firstIndex = nextIndex;
-    int maxBytes = Math.max(1, window.getAvailableBytes());
+    int maxBytes =
+        Math.clamp(
+            window.getAvailableBytes(),
+            1,
+            isLearner ? CatchUpPacer.MAX_MESSAGE_BYTES : Integer.MAX_VALUE);
     long lastIndex = Math.min(store.getFirstCachedIndex() - 1, getLastSendableIndex());
     member
         .getCatchUpExecutor()
@@ -292,18 +319,33 @@ final class Replicator {
                     firstIndex,
                     lastIndex,
                     maxBytes,
-                    entries -> member.runIfActive(() -> sendEntriesFromDisk(firstIndex, entries)));
+                    entries ->
+                        member.runIfActive(
+                            () -> sendEntriesFromDisk(firstIndex, entries, startNanos)));
               } catch (RuntimeException e) {
                 member.runIfActive(() -> member.onStorageFailure(e));
               }
             });
   }
 
+  private void resumeReading() {
+    isReadingDisk = false;
+    if (!isStopped) {
+      sendUpdates();
+    }
+  }
+
   /** A leader never truncates, so the entries are still right unless this has been stopped. */
-  private void sendEntriesFromDisk(long firstIndex, List<LogEntry> entries) {
+  private void sendEntriesFromDisk(long firstIndex, List<LogEntry> entries, long startNanos) {
     isReadingDisk = false;
     if (isStopped || entries.isEmpty()) {
       return;
+    }
+    if (learnerReadIntervals != null) {
+      nextReadNanos =
+          startNanos
+              + learnerReadIntervals.applyAsLong(
+                  entries.stream().mapToLong(LogEntry::getSizeBytes).sum());
     }
     if (!isProbing && nextIndex == firstIndex && canCatchUpFromLog()) {
       sendAppend(limitToWindow(entries), false);

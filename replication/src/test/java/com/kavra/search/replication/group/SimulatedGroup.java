@@ -42,9 +42,9 @@ final class SimulatedGroup {
     ReplicatedLog log;
     private CompletableFuture<ReplicatedGroup<Integer>> opening;
 
-    private Node(int number) {
+    private Node(int number, long diskBytes) {
       id = new NodeId(number);
-      machine = new SimulatedMachine(simulator, network, "host-" + number, 4 << 20);
+      machine = new SimulatedMachine(simulator, network, "host-" + number, diskBytes);
     }
 
     void start() {
@@ -97,18 +97,27 @@ final class SimulatedGroup {
   }
 
   SimulatedGroup(long seed, int founderCount, int nodeCount, ReadBarrierMode barrierMode) {
-    simulator = new Simulator(seed);
-    network = new SimulatedNetwork(simulator);
-    founders = IntStream.range(0, founderCount).mapToObj(NodeId::new).toList();
-    settings =
+    this(
+        seed,
+        founderCount,
+        nodeCount,
         new ReplicationSettings(
             4096,
             1000,
             1024,
             barrierMode,
             ReplicationSettings.DEFAULT.readBarrierInterval(),
-            1 << 20);
-    IntStream.range(0, nodeCount).forEach(number -> nodes.add(new Node(number)));
+            1 << 20),
+        /* diskBytes= */ 4 << 20);
+  }
+
+  SimulatedGroup(
+      long seed, int founderCount, int nodeCount, ReplicationSettings settings, long diskBytes) {
+    simulator = new Simulator(seed);
+    network = new SimulatedNetwork(simulator);
+    founders = IntStream.range(0, founderCount).mapToObj(NodeId::new).toList();
+    this.settings = settings;
+    IntStream.range(0, nodeCount).forEach(number -> nodes.add(new Node(number, diskBytes)));
     nodes.forEach(Node::start);
   }
 
