@@ -41,7 +41,7 @@ final class WriteAggregationScenarioTest {
   private static final int BULKS_PER_SECOND = Integer.getInteger("kavra.bulk.rate", 2000);
   private static final int ID_COUNT = 1000;
 
-  private enum AggregatorFault {
+  enum AggregatorFault {
     CRASH,
     PAUSE,
     SLOWNESS
