@@ -237,6 +237,9 @@ public interface ShardEngine extends AutoCloseable {
    */
   default void setOutgoingGroups(List<List<PartitionId>> groups) {}
 
+  /** Says whether reads exclude partitions that await their cutover, for which merges then wait. */
+  default void setHasHiddenPartitions(boolean hasHiddenPartitions) {}
+
   /** Returns whether a merge that slows searches for minutes runs or waits. */
   default LargeMergeState getLargeMergeState() {
     return LargeMergeState.NONE;

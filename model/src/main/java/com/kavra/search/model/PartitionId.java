@@ -60,6 +60,17 @@ public record PartitionId(int generation, int slot) implements Comparable<Partit
   }
 
   @Override
+  public boolean equals(Object other) {
+    return other instanceof PartitionId id && generation == id.generation && slot == id.slot;
+  }
+
+  /** The default hash is equal for a slot and the 31st after it in the previous generation. */
+  @Override
+  public int hashCode() {
+    return generation * 0x9e3779b9 + slot;
+  }
+
+  @Override
   public int compareTo(PartitionId other) {
     return Integer.compare(toOrdinal(), other.toOrdinal());
   }

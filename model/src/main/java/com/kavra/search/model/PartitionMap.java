@@ -1,6 +1,7 @@
 package com.kavra.search.model;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +56,7 @@ public final class PartitionMap<V> {
           copy.rows[index] = row;
           isRowCopied[index] = true;
         });
-    return changes.values().stream().anyMatch(Objects::isNull) ? copy.withoutEmptyRows() : copy;
+    return Iterables.any(changes.values(), Objects::isNull) ? copy.withoutEmptyRows() : copy;
   }
 
   /** Visits the entries in partition order. */
@@ -85,7 +86,7 @@ public final class PartitionMap<V> {
   }
 
   private PartitionMap<V> copyWithGenerations(Set<PartitionId> partitions) {
-    if (partitions.stream().allMatch(partition -> findIndex(partition.generation()) >= 0)) {
+    if (Iterables.all(partitions, partition -> findIndex(partition.generation()) >= 0)) {
       return new PartitionMap<>(generations, rows.clone());
     }
     return selectGenerations(

@@ -2,14 +2,18 @@ package com.kavra.search.cluster.move;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.kavra.search.scheduler.SerialExecutor;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -19,8 +23,11 @@ import java.util.function.Function;
  * to the source's writer thread. See journal/batched-moves.md.
  *
  * <pre>
- * IMPORTED -> AWAITING_WARM_UP -> CATCHING_UP <-> AWAITING_FENCE -> FENCED -> AWAITING_ACTIVATION
+ * IMPORTED -> CATCHING_UP <-> AWAITING_FENCE -> FENCED -> AWAITING_ACTIVATION
  * </pre>
+ *
+ * The warm-up starts when no member is {@code IMPORTED}. Changes continue to stream beside it, so
+ * that the target has run their code, and has few left to apply.
  */
 final class CutoverGroup {
   /** So few changes are sent after the fence without another round. */
@@ -29,16 +36,18 @@ final class CutoverGroup {
   /** A round that leaves this share of the changes is the last. */
   private static final double MAX_REMAINING_SHARE = 0.75;
 
+  /** The time between two rounds of changes during a warm-up. */
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+
   enum Stage {
     IMPORTED,
-    AWAITING_WARM_UP,
     CATCHING_UP,
     AWAITING_FENCE,
     FENCED,
     AWAITING_ACTIVATION
   }
 
-  private final Executor executor;
+  private final SerialExecutor executor;
   private final Function<List<MoveDriver>, CompletableFuture<Void>> warmUp;
   private final Map<MoveDriver, Stage> stagesByMember = new HashMap<>();
 
@@ -46,11 +55,17 @@ final class CutoverGroup {
   private final Map<Stage, Map<MoveDriver, CompletableFuture<Boolean>>> membersByStage =
       new EnumMap<>(Stage.class);
 
+  /** The moves that have asked for a warm-up which has not started. */
+  private final Set<MoveDriver> coldMoves = new LinkedHashSet<>();
+
+  private int runningWarmUpCount;
   private long previousPendingCount = Long.MAX_VALUE;
   private boolean isCheckScheduled;
+  private boolean isRoundScheduled;
 
   /** {@code warmUp} prepares the target for the searches of some members, and never fails. */
-  CutoverGroup(Executor executor, Function<List<MoveDriver>, CompletableFuture<Void>> warmUp) {
+  CutoverGroup(
+      SerialExecutor executor, Function<List<MoveDriver>, CompletableFuture<Void>> warmUp) {
     this.executor = executor;
     this.warmUp = warmUp;
     Arrays.stream(Stage.values()).forEach(it -> membersByStage.put(it, new LinkedHashMap<>()));
@@ -72,8 +87,20 @@ final class CutoverGroup {
     }
   }
 
-  CompletableFuture<Boolean> awaitWarmUp(MoveDriver member) {
-    return enterStage(member, Stage.AWAITING_WARM_UP);
+  /** No member is fenced before the warm-up for {@code member} has ended. */
+  void requestWarmUp(MoveDriver member) {
+    coldMoves.add(member);
+    scheduleCheck();
+  }
+
+  boolean isWarmingUp() {
+    return runningWarmUpCount > 0 || !coldMoves.isEmpty();
+  }
+
+  /** Returns whether the source's writes must wait, so that the target can catch up. */
+  boolean shouldDelayWrites() {
+    return !isWarmingUp()
+        && Iterables.any(getMembers(Stage.CATCHING_UP).keySet(), MoveDriver::shouldDelayWrites);
   }
 
   /**
@@ -115,11 +142,15 @@ final class CutoverGroup {
   }
 
   private void releaseMembers() {
-    if (isEmpty(Stage.IMPORTED) && !isEmpty(Stage.AWAITING_WARM_UP)) {
+    if (isEmpty(Stage.IMPORTED) && !coldMoves.isEmpty()) {
       startWarmUp();
     }
     if (isEmpty(Stage.IMPORTED) && isEmpty(Stage.CATCHING_UP) && !isEmpty(Stage.AWAITING_FENCE)) {
-      fenceOrRepeat();
+      if (isWarmingUp()) {
+        scheduleRound();
+      } else {
+        fenceOrRepeat();
+      }
     }
     if (isEmpty(Stage.FENCED)) {
       copyMembers(Stage.AWAITING_ACTIVATION)
@@ -132,31 +163,58 @@ final class CutoverGroup {
   }
 
   private void startWarmUp() {
-    Map<MoveDriver, CompletableFuture<Boolean>> members = copyMembers(Stage.AWAITING_WARM_UP);
-    members.keySet().forEach(member -> setStage(member, Stage.CATCHING_UP));
+    List<MoveDriver> moves = List.copyOf(coldMoves);
+    coldMoves.clear();
+    runningWarmUpCount++;
     var _ =
-        CompletableFuture.completedFuture(List.copyOf(members.keySet()))
+        CompletableFuture.completedFuture(moves)
             .thenCompose(warmUp)
             .whenCompleteAsync(
-                (_, _) -> members.values().forEach(release -> release.complete(true)), executor);
+                (_, _) -> {
+                  runningWarmUpCount--;
+                  previousPendingCount = Long.MAX_VALUE;
+                  scheduleCheck();
+                },
+                executor);
+  }
+
+  private void scheduleRound() {
+    if (!isRoundScheduled) {
+      isRoundScheduled = true;
+      executor.schedule(
+          ROUND_INTERVAL,
+          () -> {
+            isRoundScheduled = false;
+            if (isWarmingUp()) {
+              releaseFromFence(/* isLastRound= */ false);
+              scheduleCheck();
+            }
+          });
+    }
   }
 
   /** The changes that arrived while members waited for each other would lengthen the fence. */
   private void fenceOrRepeat() {
-    Map<MoveDriver, CompletableFuture<Boolean>> members = copyMembers(Stage.AWAITING_FENCE);
-    long pendingCount = members.keySet().stream().mapToLong(MoveDriver::countPendingChanges).sum();
+    long pendingCount =
+        getMembers(Stage.AWAITING_FENCE).keySet().stream()
+            .mapToLong(MoveDriver::countPendingChanges)
+            .sum();
     boolean isLastRound =
-        members.size() == 1
-            || pendingCount <= MAX_FENCED_CHANGE_COUNT
+        pendingCount <= MAX_FENCED_CHANGE_COUNT
             || (double) pendingCount >= MAX_REMAINING_SHARE * (double) previousPendingCount;
     previousPendingCount = pendingCount;
-    members.forEach(
-        (member, release) -> {
-          if (isLastRound || member.countPendingChanges() > 0) {
-            setStage(member, isLastRound ? Stage.FENCED : Stage.CATCHING_UP);
-            release.complete(isLastRound);
-          }
-        });
+    releaseFromFence(isLastRound);
+  }
+
+  private void releaseFromFence(boolean isLastRound) {
+    copyMembers(Stage.AWAITING_FENCE)
+        .forEach(
+            (member, release) -> {
+              if (isLastRound || member.countPendingChanges() > 0) {
+                setStage(member, isLastRound ? Stage.FENCED : Stage.CATCHING_UP);
+                release.complete(isLastRound);
+              }
+            });
   }
 
   private boolean isEmpty(Stage stage) {

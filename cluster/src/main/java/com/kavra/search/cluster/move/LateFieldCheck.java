@@ -34,6 +34,8 @@ final class LateFieldCheck {
 
   boolean hasUncheckedChanges(TargetState target) {
     return source.getMetadata().getFeatureVersion().isAtLeast(FeatureVersion.V3)
+        && firstUncheckedSequenceNumber < target.nextSequenceNumber()
+        && outgoing.countChangedIds(firstUncheckedSequenceNumber) > 0
         && streamUncheckedChanges(target).findAny().isPresent();
   }
 

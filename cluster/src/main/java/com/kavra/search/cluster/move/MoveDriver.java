@@ -1,10 +1,8 @@
 package com.kavra.search.cluster.move;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.kavra.search.cluster.shard.LeaderDirectory.Leader;
 import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -19,22 +17,15 @@ import com.kavra.search.cluster.shard.protocol.CommandResult.TargetState;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.cluster.shard.state.ShardMetadata;
-import com.kavra.search.engine.DocumentState;
-import com.kavra.search.engine.IdCursor;
 import com.kavra.search.engine.ShardEngine;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.PartitionId;
-import com.kavra.search.model.codec.BinaryWriter;
-import com.kavra.search.model.mapping.IndexSchema;
 import com.kavra.search.replication.GroupStatus;
 import com.kavra.search.replication.ReplicatedGroup;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -81,9 +72,6 @@ final class MoveDriver {
   /** So many documents may be sent after the fence, if they never fit one batch. */
   private static final int SMALL_BACKLOG_DOCUMENT_COUNT = 8;
 
-  /** At most 512 KiB of ids in one log entry. */
-  private static final int BATCH_ID_COUNT = 1024;
-
   /** A fenced partition waits this many retry delays for the schema that its target has. */
   private static final int MAX_SCHEMA_WAIT_COUNT = 10;
 
@@ -99,10 +87,7 @@ final class MoveDriver {
 
   private final LateFieldCheck lateFieldCheck;
 
-  /** The ids from {@link #idCursor} that an incomplete target is not known to have. */
-  private final Set<String> missingIds = new LinkedHashSet<>();
-
-  private @Nullable IdCursor idCursor;
+  private final ChangeCollector collector;
   private CatchUpControl catchUp = new CatchUpControl();
   private @Nullable String catchUpFailure;
   private ShardLocation lastTargetVoters;
@@ -114,7 +99,7 @@ final class MoveDriver {
   private boolean hasTargetAnswered;
   private boolean isImportSent;
   private boolean isImported;
-  private boolean isWarmedUp;
+  private boolean hasRequestedWarmUp;
   private boolean wasCaughtUp;
   private boolean isFenceQuorumApplied;
   private boolean mayActivate;
@@ -138,6 +123,7 @@ final class MoveDriver {
     target = channel.target;
     copy = new MoveCopy(this, source, batcher, outgoing);
     lastTargetVoters = target;
+    collector = new ChangeCollector(source.getStateMachine(), outgoing);
     lateFieldCheck = new LateFieldCheck(source.getStateMachine(), outgoing);
   }
 
@@ -153,7 +139,7 @@ final class MoveDriver {
   }
 
   private void inspectTarget() {
-    closeIdCursor();
+    collector.closeIdCursor();
     mayActivate = false;
     wasCaughtUp = false;
     smallBacklogCount = 0;
@@ -164,7 +150,7 @@ final class MoveDriver {
 
   void stop() {
     isStopped = true;
-    closeIdCursor();
+    collector.closeIdCursor();
     copy.discardExport();
     channel.cutover.removeMember(this);
   }
@@ -261,11 +247,12 @@ final class MoveDriver {
         isImported = true;
         targetSequenceNumber = state.nextSequenceNumber();
         copy.discardExport();
+        if (!hasRequestedWarmUp && !outgoing.isAbortRequested() && !isFenced()) {
+          hasRequestedWarmUp = true;
+          channel.cutover.requestWarmUp(this);
+        }
         if (outgoing.isAbortRequested()) {
           sendToTarget(new ShardCommand.Abort(move));
-        } else if (!isWarmedUp) {
-          isWarmedUp = true;
-          continueAfter(channel.cutover.awaitWarmUp(this), _ -> chooseStep(state));
         } else if (!lateFieldCheck.hasUncheckedChanges(state)) {
           sendChanges(state);
         } else if (lateFieldCheck.needsNewestEpoch(state)) {
@@ -287,7 +274,7 @@ final class MoveDriver {
         || outgoing.isAbortRequested()
         || mayActivate) {
       channel.cutover.removeMember(this);
-    } else if (getPartitionState().phase() == PartitionPhase.FENCED) {
+    } else if (isFenced()) {
       channel.cutover.setStage(this, CutoverGroup.Stage.FENCED);
     } else {
       channel.cutover.setStage(this, CutoverGroup.Stage.CATCHING_UP);
@@ -297,10 +284,8 @@ final class MoveDriver {
   /** The target's counter does not show its progress, so it is asked for each id. */
   private void findMissingDocuments(TargetState state) {
     isImported = true;
-    if (idCursor == null) {
-      idCursor = getEngine().openIdCursor(move.partition());
-    }
-    if (missingIds.isEmpty() && !missingIds.addAll(idCursor.readIds(BATCH_ID_COUNT))) {
+    List<String> ids = collector.listUnconfirmedIds();
+    if (ids.isEmpty()) {
       finishMove(new ShardCommand.Drop(move));
       return;
     }
@@ -309,35 +294,17 @@ final class MoveDriver {
             .shardClient()
             .execute(
                 target,
-                new ShardCommand.FindIds(move.partition(), List.copyOf(missingIds)),
+                new ShardCommand.FindIds(move.partition(), ids),
                 CommandResult.FoundIds.class),
         found -> {
-          found.ids().forEach(missingIds::remove);
-          sendMissingDocuments(state);
+          ChangeBatch changes =
+              collector.collectMissingDocuments(state, found.ids(), getBatchBytes());
+          if (changes.encodedStates().length > MAX_PART_BYTES) {
+            sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
+          } else {
+            sendToTarget(new ShardCommand.ApplyChanges(move, changes));
+          }
         });
-  }
-
-  private void sendMissingDocuments(TargetState state) {
-    BinaryWriter states = new BinaryWriter();
-    for (String id : missingIds) {
-      if (!tryAddDocument(states, id)) {
-        break;
-      }
-    }
-    ChangeBatch changes = createBatch(state, state.nextSequenceNumber(), states);
-    if (changes.encodedStates().length > MAX_PART_BYTES) {
-      sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
-    } else {
-      sendToTarget(new ShardCommand.ApplyChanges(move, changes));
-    }
-  }
-
-  private void closeIdCursor() {
-    if (idCursor != null) {
-      idCursor.close();
-      idCursor = null;
-      missingIds.clear();
-    }
   }
 
   private void checkStoredChanges(TargetState state, long targetEpoch) {
@@ -359,7 +326,7 @@ final class MoveDriver {
   private void awaitSchema() {
     if (++schemaWaitCount > MAX_SCHEMA_WAIT_COUNT) {
       catchUpFailure = "the source lacks a schema change that the target has";
-      if (getPartitionState().phase() == PartitionPhase.FENCED) {
+      if (isFenced()) {
         abortMove(catchUpFailure);
         return;
       }
@@ -369,7 +336,7 @@ final class MoveDriver {
 
   private void sendChanges(TargetState state) {
     // The controller aborts such a move only after its next load report, which may be too late.
-    if (getPartitionState().phase() != PartitionPhase.FENCED
+    if (!isFenced()
         && source.getStateMachine().getComparisons().getState().hasUnresolvedDivergence()) {
       abortMove("the copies of its source differ");
       return;
@@ -380,19 +347,17 @@ final class MoveDriver {
         "the target has _seq_no %s, but this replica only %s",
         state.nextSequenceNumber(),
         endSequenceNumber);
-    // Delaying writes does not help a target that refuses changes.
-    if (catchUpFailure == null) {
+    // Delaying writes does not help a target that refuses changes, or that is warming up.
+    if (catchUpFailure == null && !channel.cutover.isWarmingUp()) {
       catchUp.recordAnswer(
           endSequenceNumber,
           state.nextSequenceNumber(),
           source.getWriterExecutor().getMonotonicNanos());
     }
-    ChangeBatch changes = collectChanges(state, endSequenceNumber);
+    ChangeBatch changes = collector.collectChanges(state, endSequenceNumber, getBatchBytes());
     boolean isCaughtUp = changes.endSequenceNumber() == endSequenceNumber;
     if (!isFenceQuorumApplied
-        && ((isCaughtUp && wasCaughtUp)
-            || getPartitionState().phase() == PartitionPhase.FENCED
-            || recordSmallBacklog(state))) {
+        && ((isCaughtUp && wasCaughtUp) || isFenced() || recordSmallBacklog(state))) {
       fenceWithGroup(state);
       return;
     }
@@ -405,7 +370,7 @@ final class MoveDriver {
             && (isCaughtUp || catchUpFailure != null))) {
       sendPart(changes, changes.computeChecksum(), /* partIndex= */ 0);
     } else if (isCaughtUp && isFenceQuorumApplied && !mayActivate) {
-      continueAfter(
+      continueAfterStep(
           channel.cutover.awaitActivation(this),
           _ -> {
             mayActivate = true;
@@ -426,7 +391,7 @@ final class MoveDriver {
 
   /** Tasks release their receipts only by writing, which the fence prevents. */
   private void activateTarget(ShardCommand.Activate command) {
-    if (command.jobs().stream().allMatch(job -> job.receipts().isEmpty())
+    if (!command.hasReceipts()
         || ShardCommand.CODEC.encode(command).length <= MAX_ACTIVATION_BYTES) {
       sendToTarget(command);
       return;
@@ -436,7 +401,7 @@ final class MoveDriver {
 
   void abortMove(String reason) {
     LOG.warn("Aborting move {}, because {}", move, reason);
-    continueAfter(sourceSteps.submitStep(new ShardCommand.RequestAbort(move)), _ -> start());
+    continueAfterStep(sourceSteps.submitStep(new ShardCommand.RequestAbort(move)), _ -> start());
   }
 
   /** Sends the parts of {@code changes} from {@code partIndex} on, one at a time. */
@@ -450,7 +415,7 @@ final class MoveDriver {
             changes.endSequenceNumber(),
             Arrays.copyOfRange(states, offset, Math.min(states.length, offset + MAX_PART_BYTES)),
             partIndex + 1 == partCount ? changes.schema() : null);
-    continueAfter(
+    continueAfterStep(
         channel.steps.submitStep(
             new ShardCommand.ApplyChangePart(move, part, partIndex, partCount, checksum)),
         partIndex + 1 == partCount
@@ -465,51 +430,18 @@ final class MoveDriver {
         && ++smallBacklogCount > 2 * SMALL_BACKLOG_DOCUMENT_COUNT;
   }
 
-  private ChangeBatch collectChanges(TargetState state, long endSequenceNumber) {
-    BinaryWriter states = new BinaryWriter();
-    for (List<Map.Entry<Long, String>> changes :
-        Iterables.partition(
-            outgoing.getChangedIds(state.nextSequenceNumber()), ShardEngine.SOURCE_BATCH_SIZE)) {
-      getEngine().loadSources(Lists.transform(changes, Map.Entry::getValue));
-      for (Map.Entry<Long, String> change : changes) {
-        if (!tryAddDocument(states, change.getValue())) {
-          return createBatch(state, change.getKey(), states);
-        }
-      }
-    }
-    return createBatch(state, endSequenceNumber, states);
-  }
-
-  /** Appends the state of {@code id} to {@code states}, unless that batch is full. */
-  private boolean tryAddDocument(BinaryWriter states, String id) {
-    DocumentState document = requireNonNull(getEngine().getDocumentState(move.partition(), id));
-    int sourceBytes = document.source() == null ? 0 : document.source().length;
-    if (states.getSize() > 0
-        && states.getSize() + sourceBytes
-            > catchUp.getBatchBytes(channel.cutover.countSendingMembers())) {
-      return false;
-    }
-    DocumentState.CODEC.write(states, document);
-    return true;
-  }
-
-  private ChangeBatch createBatch(TargetState state, long batchEnd, BinaryWriter states) {
-    IndexSchema schema = getMetadata().getSchema();
-    return new ChangeBatch(
-        state.nextSequenceNumber(),
-        batchEnd,
-        states.toByteArray(),
-        schema.epoch() > state.oldestSchemaEpoch() ? schema : null);
+  private int getBatchBytes() {
+    return catchUp.getBatchBytes(channel.cutover.countSendingMembers());
   }
 
   private void fenceWithGroup(TargetState state) {
-    if (getPartitionState().phase() == PartitionPhase.FENCED) {
+    if (isFenced()) {
       fencePartition(state);
       return;
     }
     // The changes that arrive during the wait must not delay writes.
     catchUp = new CatchUpControl();
-    continueAfter(
+    continueAfterStep(
         channel.cutover.awaitFence(this),
         isLastRound -> {
           if (isLastRound) {
@@ -528,7 +460,7 @@ final class MoveDriver {
    */
   private void fencePartition(TargetState state) {
     fenceStartNanos = source.getWriterExecutor().getMonotonicNanos();
-    continueAfter(
+    continueAfterStep(
         sourceSteps.submitStep(new ShardCommand.Fence(move)),
         result -> {
           isFenceQuorumApplied = result.phase() == MovePhase.CUTTING_OVER;
@@ -547,13 +479,13 @@ final class MoveDriver {
           TimeUnit.NANOSECONDS.toMillis(
               source.getWriterExecutor().getMonotonicNanos() - fenceStartNanos));
     }
-    continueAfter(sourceSteps.submitStep(lastStep), _ -> stop());
+    continueAfterStep(sourceSteps.submitStep(lastStep), _ -> stop());
   }
 
   void sendToTarget(ShardCommand.TargetCommand command) {
     if (isCurrent()) {
       isImportSent |= command instanceof ShardCommand.Import;
-      continueAfter(
+      continueAfterStep(
           channel.steps.submitStep(command),
           command instanceof ShardCommand.ApplyChanges
               ? this::continueAfterChanges
@@ -568,21 +500,27 @@ final class MoveDriver {
 
   /** Runs {@code nextStep} on the writer thread, or starts again if either fails. */
   <T> void continueAfter(CompletableFuture<T> operation, Consumer<T> nextStep) {
+    continueAfterStep(
+        operation.thenApplyAsync(result -> result, source.getWriterExecutor()), nextStep);
+  }
+
+  /**
+   * Like {@link #continueAfter}, for a {@code step} that succeeds in a later task of the writer
+   * thread. The drivers of a batch then continue in that one task.
+   */
+  private <T> void continueAfterStep(CompletableFuture<T> step, Consumer<T> nextStep) {
     var _ =
-        operation
-            .thenAcceptAsync(
+        step.thenAccept(
                 result -> {
                   if (isCurrent()) {
                     nextStep.accept(result);
                   }
-                },
-                source.getWriterExecutor())
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    source.scheduleWhileOpen(Duration.ZERO, () -> logFailure(failure));
-                    source.scheduleWhileOpen(RETRY_DELAY, () -> restartAfterFailure(failure));
-                  }
+                })
+            .exceptionally(
+                failure -> {
+                  source.scheduleWhileOpen(Duration.ZERO, () -> logFailure(failure));
+                  source.scheduleWhileOpen(RETRY_DELAY, () -> restartAfterFailure(failure));
+                  return null;
                 });
   }
 
@@ -602,6 +540,10 @@ final class MoveDriver {
     }
     copy.releaseAfterFailure();
     start();
+  }
+
+  private boolean isFenced() {
+    return getPartitionState().phase() == PartitionPhase.FENCED;
   }
 
   private PartitionState getPartitionState() {

@@ -18,9 +18,11 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.GroupStatus;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +32,13 @@ import org.jspecify.annotations.Nullable;
  * that its log has begun. Confined to the replica's writer thread.
  */
 final class ReplicaMoves {
-  /** The longest wait of a poll for the end of a move. */
-  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(200);
+  /** The longest wait of a poll for the end of a move, for each {@link #MOVES_PER_POLL_DELAY}. */
+  private static final Duration POLL_DELAY = Duration.ofMillis(200);
+
+  private static final int MOVES_PER_POLL_DELAY = 512;
+
+  /** Keeps the wait well below the timeout of a poll. */
+  private static final int MAX_POLL_DELAY_COUNT = 4;
 
   private final ShardReplica replica;
   private final MoveContext context;
@@ -41,6 +48,10 @@ final class ReplicaMoves {
   private final StepBatcher singleSteps;
   private final StepBatcher combinedSteps;
   private final Map<ShardId, TargetChannel> channelsByTarget = new HashMap<>();
+
+  /** Those of {@link #drivers}. */
+  private Set<TargetChannel> channels = new HashSet<>();
+
   private final Map<MoveId, MoveDriver> drivers = new LinkedHashMap<>();
   private final Map<RepeatedExport.Request, CompletableFuture<Void>> repeatedExports =
       new HashMap<>();
@@ -59,10 +70,7 @@ final class ReplicaMoves {
     combinedSteps =
         new StepBatcher(replica.getWriterExecutor(), replica::appendCommand, /* isEnabled= */ true);
     linkMonitor = new TargetLinkMonitor(replica, context.transport(), drivers.values());
-    replica.setWriteThrottle(
-        () ->
-            !drivers.isEmpty()
-                && drivers.values().stream().anyMatch(MoveDriver::shouldDelayWrites));
+    replica.setWriteThrottle(this::shouldDelayWrites);
   }
 
   ImportDownloader getDownloader() {
@@ -95,10 +103,11 @@ final class ReplicaMoves {
       }
     }
     nextMoveEnd = nextMoveEnd.isDone() ? new CompletableFuture<>() : nextMoveEnd;
-    channelsByTarget
-        .values()
-        .retainAll(
-            drivers.values().stream().map(MoveDriver::getChannel).collect(Collectors.toSet()));
+    channels =
+        drivers.values().stream()
+            .map(MoveDriver::getChannel)
+            .collect(Collectors.toCollection(HashSet::new));
+    channelsByTarget.values().retainAll(channels);
     if (drivers.isEmpty()) {
       batcher.resetGroupLimit();
     }
@@ -118,6 +127,7 @@ final class ReplicaMoves {
                 outgoing,
                 status.term());
         drivers.put(outgoing.getId(), driver);
+        channels.add(driver.getChannel());
         driver.start();
       }
     }
@@ -130,9 +140,9 @@ final class ReplicaMoves {
    */
   CompletableFuture<MoveStatus> controlMove(MoveRequest request) {
     replica.checkMovesEnabled();
-    MoveStatus status = findRunningStatus(request);
-    if (status != null) {
-      return completedFuture(status);
+    MovePhase phase = findRunningPhase(request);
+    if (phase != null) {
+      return completedFuture(requireNonNull(drivers.get(request.move())).getStatus(phase));
     }
     ShardLocation target = request.target();
     ShardCommand.SourceCommand command =
@@ -148,10 +158,15 @@ final class ReplicaMoves {
    */
   CompletableFuture<MoveStatuses> controlMoves(List<MoveRequest> requests) {
     CompletableFuture<Void> delay =
-        requests.stream().allMatch(request -> findRunningStatus(request) != null)
+        requests.stream().allMatch(request -> findRunningPhase(request) != null)
             ? nextMoveEnd.copy()
             : completedFuture(null);
-    replica.getWriterExecutor().schedule(MAX_POLL_DELAY, () -> delay.complete(null));
+    replica
+        .getWriterExecutor()
+        .schedule(
+            POLL_DELAY.multipliedBy(
+                Math.min(1 + requests.size() / MOVES_PER_POLL_DELAY, MAX_POLL_DELAY_COUNT)),
+            () -> delay.complete(null));
     return delay
         .thenComposeAsync(
             _ -> Futures.collectAll(requests.stream().map(this::controlMove).toList()),
@@ -160,15 +175,25 @@ final class ReplicaMoves {
   }
 
   /** Returns null if {@code request} needs a log entry. */
-  private @Nullable MoveStatus findRunningStatus(MoveRequest request) {
+  private @Nullable MovePhase findRunningPhase(MoveRequest request) {
     MovePhase phase = replica.getStateMachine().getMetadata().findSourcePhase(request.move());
     MoveDriver driver = drivers.get(request.move());
     return phase != null
             && driver != null
             && driver.isCurrent()
             && (request.target() != null || phase == MovePhase.ABORTING)
-        ? driver.getStatus(phase)
+        ? phase
         : null;
+  }
+
+  /** Runs for each log entry. */
+  private boolean shouldDelayWrites() {
+    for (TargetChannel channel : channels) {
+      if (channel.cutover.shouldDelayWrites()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private TargetChannel getChannel(OutgoingMove outgoing) {
@@ -183,10 +208,8 @@ final class ReplicaMoves {
     return combinesMoves()
         ? channelsByTarget.computeIfAbsent(
             target.shardId(),
-            _ ->
-                new TargetChannel(
-                    target, context, replica.getWriterExecutor(), /* isShared= */ true))
-        : new TargetChannel(target, context, replica.getWriterExecutor(), /* isShared= */ false);
+            _ -> new TargetChannel(replica, target, context, /* isShared= */ true))
+        : new TargetChannel(replica, target, context, /* isShared= */ false);
   }
 
   private StepBatcher getSourceSteps() {

@@ -17,7 +17,8 @@ import java.util.function.Function;
 /**
  * Combines the steps that the drivers of several moves take together into one log entry of one
  * shard. Steps of one kind are sent one entry at a time. Each kind has its own queue, because a
- * shard may refuse one and accept another. Confined to the source's writer thread.
+ * shard may refuse one and accept another. Confined to the source's writer thread, on which a step
+ * also succeeds.
  */
 final class StepBatcher {
   private static final int MAX_ENTRY_BYTES = 2 << 20;
@@ -32,6 +33,9 @@ final class StepBatcher {
 
   /** Has a queue for each kind whose next entry is scheduled or in flight. */
   private final Map<Class<?>, Queue<Step>> queuesByKind = new HashMap<>();
+
+  /** A lone step of a batch has its encoding too, because the first use of another is slow. */
+  private boolean hasCombinedSteps;
 
   /** Unless it {@code isEnabled}, which needs feature version 6, each step is an entry. */
   StepBatcher(
@@ -49,15 +53,17 @@ final class StepBatcher {
 
   /** An import is never combined, because a replica may lack its files. */
   CompletableFuture<CommandResult.TargetState> submitStep(ShardCommand.TargetCommand command) {
-    return (command instanceof ShardCommand.Import
-            ? appendCommand.apply(command)
-            : enqueueStep(command))
+    return (command instanceof ShardCommand.Import ? appendAlone(command) : enqueueStep(command))
         .thenApply(CommandResult.TargetState.class::cast);
+  }
+
+  private CompletableFuture<CommandResult> appendAlone(ShardCommand command) {
+    return appendCommand.apply(command).thenApplyAsync(result -> result, executor);
   }
 
   private CompletableFuture<CommandResult> enqueueStep(ShardCommand command) {
     if (!isEnabled) {
-      return appendCommand.apply(command);
+      return appendAlone(command);
     }
     Step step = new Step(command, estimateBytes(command), new CompletableFuture<>());
     Class<?> kind = command.getClass();
@@ -100,9 +106,10 @@ final class StepBatcher {
                 executor);
   }
 
-  private static ShardCommand combineSteps(List<Step> steps) {
+  private ShardCommand combineSteps(List<Step> steps) {
     List<ShardCommand> commands = steps.stream().map(Step::command).toList();
-    if (commands.size() == 1) {
+    hasCombinedSteps |= commands.size() > 1;
+    if (!hasCombinedSteps) {
       return commands.getFirst();
     }
     return commands.getFirst() instanceof ShardCommand.SourceCommand
@@ -124,12 +131,13 @@ final class StepBatcher {
     }
   }
 
+  /** An entry has equal jobs only once, and its limit leaves room for those without receipts. */
   private static int estimateBytes(ShardCommand command) {
     if (!(command instanceof ShardCommand.ChangeCommand change)) {
       return STEP_OVERHEAD_BYTES;
     }
     return change.changes().schema() != null
-            || (command instanceof ShardCommand.Activate activation && !activation.jobs().isEmpty())
+            || (command instanceof ShardCommand.Activate activation && activation.hasReceipts())
         ? ShardCommand.CODEC.encode(command).length
         : STEP_OVERHEAD_BYTES + change.changes().encodedStates().length;
   }

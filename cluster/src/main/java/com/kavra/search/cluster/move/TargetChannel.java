@@ -1,9 +1,9 @@
 package com.kavra.search.cluster.move;
 
 import com.kavra.search.cluster.shard.LeaderDirectory;
+import com.kavra.search.cluster.shard.ShardReplica;
 import com.kavra.search.cluster.shard.ownership.ShardLocation;
 import com.kavra.search.cluster.shard.protocol.CommandResult;
-import com.kavra.search.model.PartitionId;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.List;
@@ -19,15 +19,16 @@ final class TargetChannel {
   final ShardLocation target;
   final StepBatcher steps;
   final CutoverGroup cutover;
+  private final ShardReplica source;
   private final MoveContext context;
   private final SerialExecutor executor;
   private long nextLogNanos;
 
-  TargetChannel(
-      ShardLocation target, MoveContext context, SerialExecutor executor, boolean isShared) {
+  TargetChannel(ShardReplica source, ShardLocation target, MoveContext context, boolean isShared) {
+    this.source = source;
     this.target = target;
     this.context = context;
-    this.executor = executor;
+    executor = source.getWriterExecutor();
     nextLogNanos = executor.getMonotonicNanos();
     steps =
         new StepBatcher(
@@ -46,14 +47,19 @@ final class TargetChannel {
   }
 
   private CompletableFuture<Void> warmUpTarget(List<MoveDriver> drivers) {
+    return context
+        .warmer()
+        .warmPartitions(
+            locateReplicas(
+                new ShardLocation(source.getShardId(), source.getGroup().getStatus().voters())),
+            locateReplicas(target),
+            drivers.stream().map(MoveDriver::getPartition).toList(),
+            drivers.stream().mapToLong(MoveDriver::getCopiedBytes).sum());
+  }
+
+  private ShardLocation locateReplicas(ShardLocation shard) {
     LeaderDirectory leaders = context.shardClient().getLeaderDirectory();
-    List<PartitionId> partitions = drivers.stream().map(MoveDriver::getPartition).toList();
-    long byteCount = drivers.stream().mapToLong(MoveDriver::getCopiedBytes).sum();
-    return CompletableFuture.allOf(
-        leaders.listReplicas(target, leaders.findCachedLeader(target.shardId())).stream()
-            .map(
-                node ->
-                    context.warmer().warmPartitions(node, target.shardId(), partitions, byteCount))
-            .toArray(CompletableFuture<?>[]::new));
+    return new ShardLocation(
+        shard.shardId(), leaders.listReplicas(shard, leaders.findCachedLeader(shard.shardId())));
   }
 }

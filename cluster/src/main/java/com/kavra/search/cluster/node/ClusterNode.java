@@ -218,7 +218,7 @@ public final class ClusterNode {
         transport,
         replication.getFileTransfer(),
         resources.fileExecutor(),
-        searchService.getReplay()::replaySearches);
+        searchService.getReplay()::replayForMove);
 
     replicas =
         new LocalReplicas(

@@ -131,7 +131,7 @@ public final class MoveScheduler {
       }
       if (!scheduler.canStart(planned, new Batch(planned.source(), epochMillis), states)
           || !scheduler.keepsUsableCopies(planned, states)
-          || !scheduler.keepsZones(planned, states)
+          || !keepsZones(map, planned.source(), planned.target(), states)
           || filledNodes.stream()
               .anyMatch(node -> sourceNodes.contains(node) || scheduler.isMoving(node))) {
         continue;
@@ -207,6 +207,22 @@ public final class MoveScheduler {
                     && (plannedMoves.stream().noneMatch(it -> it.source().equals(move.source()))
                         || plannedMoves.stream()
                             .noneMatch(it -> it.target().equals(move.target()))))
+        .toList();
+  }
+
+  /**
+   * Returns the running moves that would take their partitions to fewer zones, because their source
+   * was repaired after their start.
+   */
+  public static List<MoveInfo> findMovesThatLoseZones(ClusterMap map, ReplicaStates states) {
+    Map<List<ShardId>, Boolean> keepsZonesByShards = new HashMap<>();
+    return map.getMoves().stream()
+        .filter(
+            move ->
+                !move.abortRequested()
+                    && !keepsZonesByShards.computeIfAbsent(
+                        List.of(move.source(), move.target()),
+                        _ -> keepsZones(map, move.source(), move.target(), states)))
         .toList();
   }
 
@@ -291,11 +307,12 @@ public final class MoveScheduler {
    * Returns whether the partitions would be in as many zones as now, or as planned. A voter that
    * stops writes does not count for its zone.
    */
-  private boolean keepsZones(PlannedMove move, ReplicaStates states) {
-    GroupId sourceGroup = ShardService.toGroupId(move.source());
-    ShardInfo target = map.getShard(move.target());
+  private static boolean keepsZones(
+      ClusterMap map, ShardId sourceId, ShardId targetId, ReplicaStates states) {
+    GroupId sourceGroup = ShardService.toGroupId(sourceId);
+    ShardInfo target = map.getShard(targetId);
     List<NodeId> usableVoters =
-        map.getShard(move.source()).getVoters().stream()
+        map.getShard(sourceId).getVoters().stream()
             .filter(
                 voter ->
                     states.isUsable(voter, sourceGroup)

@@ -3,6 +3,7 @@ package com.kavra.search.cluster.planner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
@@ -84,7 +85,10 @@ public final class PartitionBalancer {
     if (!isManual) {
       balancer.balanceUnits();
     }
-    return balancer.collectMoves();
+    List<PlannedMove> moves = balancer.collectMoves();
+    return keepsSlotsWhole && map.getFeatureVersion().isAtLeast(FeatureVersion.V6)
+        ? MovePairing.pairShards(moves, balancer.listMovableGenerations().size())
+        : moves;
   }
 
   /** Returns an even assignment of the slots of a first generation to {@code shards}. */
@@ -100,11 +104,14 @@ public final class PartitionBalancer {
     return owners.stream().sorted().toList();
   }
 
+  private List<Generation> listMovableGenerations() {
+    return routing.getGenerations().stream()
+        .filter(generation -> generation.state() != GenerationState.RETIRING)
+        .toList();
+  }
+
   private List<Unit> createUnits(int slotCount, boolean keepsSlotsWhole, GenerationSizes sizes) {
-    List<Generation> movableGenerations =
-        routing.getGenerations().stream()
-            .filter(generation -> generation.state() != GenerationState.RETIRING)
-            .toList();
+    List<Generation> movableGenerations = listMovableGenerations();
     List<List<Generation>> generationGroups =
         keepsSlotsWhole ? List.of(movableGenerations) : Lists.partition(movableGenerations, 1);
     List<Unit> units = new ArrayList<>();

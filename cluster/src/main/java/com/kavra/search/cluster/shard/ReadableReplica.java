@@ -13,6 +13,11 @@ public interface ReadableReplica {
   /** Returns the newest snapshot, to be released, or throws a {@code ReadBarrierException}. */
   ShardSnapshot acquireSnapshot();
 
+  /** Returns a future that is incomplete only early in a fence. Callers must not complete it. */
+  default CompletableFuture<Void> getFenceEnd() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Looks up the replicas of this node. */
   @FunctionalInterface
   interface Directory {

@@ -49,6 +49,7 @@ public final class ShardReplica implements ReadableReplica {
   private final ReplicatedGroup<EntryResult> group;
   private final SerialExecutor writerExecutor;
   private final WriteBatcher writeBatcher;
+  private final FenceWait fenceWait;
   private final LongAdder readCount = new LongAdder();
   private volatile boolean isClosed;
   private volatile boolean isQuarantined;
@@ -75,6 +76,7 @@ public final class ShardReplica implements ReadableReplica {
     this.stateMachine = stateMachine;
     this.group = group;
     this.writerExecutor = writerExecutor;
+    fenceWait = new FenceWait(writerExecutor);
     writeBatcher =
         new WriteBatcher(
             group, stateMachine::getEngine, stateMachine::getMetadata, writerExecutor, settings);
@@ -109,6 +111,11 @@ public final class ShardReplica implements ReadableReplica {
     }
     readCount.increment();
     return snapshot;
+  }
+
+  @Override
+  public CompletableFuture<Void> getFenceEnd() {
+    return fenceWait.getEnd();
   }
 
   /** Returns how often {@link #acquireSnapshot} has succeeded. */
@@ -288,6 +295,7 @@ public final class ShardReplica implements ReadableReplica {
   }
 
   private void onPublish() {
+    fenceWait.recordTable(stateMachine.getMetadata().getPartitions());
     updateDocumentCount();
     if (!isSizeUpdateScheduled) {
       isSizeUpdateScheduled = true;

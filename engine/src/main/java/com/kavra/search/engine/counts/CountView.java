@@ -2,8 +2,8 @@ package com.kavra.search.engine.counts;
 
 import com.kavra.search.engine.counts.PartitionLayout.SeparateGroup;
 import com.kavra.search.engine.io.Prefetch;
+import com.kavra.search.model.PartitionFilter;
 import com.kavra.search.model.PartitionId;
-import com.kavra.search.model.PartitionMap;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.NestedLevels;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link LiveCounts} as of one snapshot. Thread-safe.
  *
- * @param partitions its keys are a superset of the partitions that have a live document in the
+ * @param partitions an immutable superset of the partitions that have a live document in the
  *     snapshot
  * @param omittedFieldOrdinals the fields that lack values on this replica, which are not counted
  */
@@ -27,7 +27,7 @@ public record CountView(
     LiveCounts counts,
     long version,
     NestedLevels levels,
-    PartitionMap<?> partitions,
+    Set<PartitionId> partitions,
     Set<Integer> omittedFieldOrdinals) {
   /** The result for a count that must be scanned. */
   public static final long UNKNOWN = Long.MIN_VALUE;
@@ -62,23 +62,13 @@ public record CountView(
     if (filter == null) {
       return new Reader(this, state, computeSigns(layout, true, _ -> true));
     }
-    // The bits of the columns that count a selected partition, and of those with an excluded one.
-    BitSet selectedColumns = new BitSet();
-    BitSet excludedColumns = new BitSet();
-    List<PartitionId> excludedFromMain = new ArrayList<>(0);
-    partitions.forEachEntry(
-        (partition, _) -> {
-          int columnIndex =
-              Math.max(PartitionLayout.MAIN_COLUMN, layout.findColumn(partition.toOrdinal()));
-          boolean isSelected = filter.test(partition);
-          (isSelected ? selectedColumns : excludedColumns).set(columnIndex);
-          if (!isSelected && columnIndex == PartitionLayout.MAIN_COLUMN) {
-            excludedFromMain.add(partition);
-          }
-        });
+    PartitionLayout.ColumnSelection selection =
+        layout.selectColumns(PartitionFilter.from(filter).selectPartitions(partitions));
+    BitSet selectedColumns = selection.selectedColumns();
+    BitSet excludedColumns = selection.excludedColumns();
     boolean readsMainColumn = selectedColumns.get(PartitionLayout.MAIN_COLUMN);
-    if (readsMainColumn && !excludedFromMain.isEmpty()) {
-      counts.separatePartitions(layout, excludedFromMain);
+    if (readsMainColumn && !selection.excludedFromMain().isEmpty()) {
+      counts.separatePartitions(layout, selection.excludedFromMain());
     }
     return selectedColumns.intersects(excludedColumns)
         ? null
@@ -137,14 +127,9 @@ public record CountView(
 
     /** Returns the filter of the partitions that a column counts, or null if it counts all. */
     public @Nullable Predicate<PartitionId> getPartitionFilter(int columnIndex) {
-      if (columnIndex != PartitionLayout.MAIN_COLUMN) {
-        return state.layout().getGroup(columnIndex)::contains;
-      }
-      List<SeparateGroup> outside =
-          state.layout().separateGroups().stream().filter(group -> !group.isInMainColumn).toList();
-      return outside.isEmpty()
-          ? null
-          : partition -> outside.stream().noneMatch(group -> group.contains(partition));
+      return columnIndex == PartitionLayout.MAIN_COLUMN
+          ? state.layout().mainFilter()
+          : state.layout().getGroup(columnIndex).filter;
     }
 
     /** Returns the field with a mapped name, or null if its statistics must always be scanned. */

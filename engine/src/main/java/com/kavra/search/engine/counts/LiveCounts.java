@@ -57,7 +57,7 @@ public final class LiveCounts {
   private final ReentrantLock lock = new ReentrantLock();
   private final CountLog log = new CountLog();
 
-  private volatile State state = new State(new PartitionLayout(0, List.of()), Map.of());
+  private volatile State state = new State(PartitionLayout.create(0, List.of()), Map.of());
   private volatile List<CountedField> countedFields = List.of();
   private volatile boolean wasRead;
   private volatile boolean isEvictionRequested;
@@ -131,12 +131,15 @@ public final class LiveCounts {
     return log.publishPosition();
   }
 
-  /** Records that the documents of partitions that the shard lacked have been attached. */
-  public void addPartitions(Collection<PartitionId> partitions) {
+  /**
+   * Records that the documents of partitions that the shard lacked have been attached. They get a
+   * column unless they {@code areOnlyDocuments}, because reads exclude them until their cutover.
+   */
+  public void addPartitions(Collection<PartitionId> partitions, boolean areOnlyDocuments) {
     markChanged();
     runLocked(
         () -> {
-          if (!state.fields.isEmpty()
+          if (!areOnlyDocuments
               && state.layout.hasCapacityFor(1)
               && partitions.stream().noneMatch(state.layout::hasColumn)) {
             addColumn(partitions, /* isInMainColumn= */ false);
@@ -380,10 +383,11 @@ public final class LiveCounts {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Each change of the columns creates a layout.
   private void tryRunLocked(PartitionLayout expectedLayout, Runnable action) {
     if (Uninterruptibles.tryLockUninterruptibly(lock, READER_LOCK_TIMEOUT)) {
       try {
-        if (!isClosed && state.layout.equals(expectedLayout)) {
+        if (!isClosed && state.layout == expectedLayout) {
           action.run();
         }
       } finally {

@@ -1,11 +1,17 @@
 package com.kavra.search.engine.counts;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.MapMaker;
+import com.kavra.search.model.PartitionFilter;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which partitions each column of {@link LiveCounts} counts. The main column counts nearly all.
@@ -14,8 +20,14 @@ import java.util.List;
  *
  * @param firstVersion older snapshots may have other partitions than the columns count
  * @param separateGroups the group at index i has column i + 1
+ * @param mainFilter accepts the partitions of the main column; null if those are all
+ * @param columnSelections the results of {@link #selectColumns}, by identity
  */
-record PartitionLayout(long firstVersion, List<SeparateGroup> separateGroups) {
+record PartitionLayout(
+    long firstVersion,
+    List<SeparateGroup> separateGroups,
+    @Nullable PartitionFilter mainFilter,
+    Map<PartitionFilter.Selection, ColumnSelection> columnSelections) {
   static final int MAIN_COLUMN = 0;
   static final int NO_COLUMN = -1;
 
@@ -28,6 +40,7 @@ record PartitionLayout(long firstVersion, List<SeparateGroup> separateGroups) {
   static final class SeparateGroup {
     final List<PartitionId> partitions;
     final boolean isInMainColumn;
+    final PartitionFilter filter;
     private final IntSet ordinals = new IntOpenHashSet();
 
     /** Set by a read that needs this column apart from the main one, and cleared by the writer. */
@@ -42,12 +55,50 @@ record PartitionLayout(long firstVersion, List<SeparateGroup> separateGroups) {
     SeparateGroup(Collection<PartitionId> partitions, boolean isInMainColumn) {
       this.partitions = List.copyOf(partitions);
       this.isInMainColumn = isInMainColumn;
+      filter = PartitionFilter.including(partitions);
       partitions.forEach(partition -> ordinals.add(partition.toOrdinal()));
     }
+  }
 
-    boolean contains(PartitionId partition) {
-      return ordinals.contains(partition.toOrdinal());
-    }
+  /**
+   * How the columns divide the partitions of a read. The sets are never modified.
+   *
+   * @param selectedColumns those that count a partition of the read
+   * @param excludedColumns those that count another partition
+   */
+  record ColumnSelection(
+      BitSet selectedColumns, BitSet excludedColumns, List<PartitionId> excludedFromMain) {}
+
+  static PartitionLayout create(long firstVersion, List<SeparateGroup> separateGroups) {
+    List<PartitionFilter> outside =
+        separateGroups.stream()
+            .filter(group -> !group.isInMainColumn)
+            .map(group -> group.filter)
+            .toList();
+    return new PartitionLayout(
+        firstVersion,
+        List.copyOf(separateGroups),
+        outside.isEmpty()
+            ? null
+            : PartitionFilter.from(
+                partition -> !Iterables.any(outside, filter -> filter.test(partition))),
+        new MapMaker().weakKeys().concurrencyLevel(1).makeMap());
+  }
+
+  ColumnSelection selectColumns(PartitionFilter.Selection partitions) {
+    return columnSelections.computeIfAbsent(
+        partitions,
+        _ ->
+            new ColumnSelection(
+                collectColumns(partitions.included()),
+                collectColumns(partitions.excluded()),
+                partitions.excluded().stream().filter(it -> !hasColumn(it)).toList()));
+  }
+
+  private BitSet collectColumns(List<PartitionId> partitions) {
+    BitSet columns = new BitSet();
+    partitions.forEach(it -> columns.set(Math.max(MAIN_COLUMN, findColumn(it.toOrdinal()))));
+    return columns;
   }
 
   int getColumnCount() {
@@ -90,16 +141,16 @@ record PartitionLayout(long firstVersion, List<SeparateGroup> separateGroups) {
   PartitionLayout withGroup(SeparateGroup group) {
     List<SeparateGroup> extended = new ArrayList<>(separateGroups);
     extended.add(group);
-    return new PartitionLayout(firstVersion, List.copyOf(extended));
+    return create(firstVersion, extended);
   }
 
   PartitionLayout withoutColumn(int columnIndex) {
     List<SeparateGroup> remaining = new ArrayList<>(separateGroups);
     remaining.remove(columnIndex - 1);
-    return new PartitionLayout(firstVersion, List.copyOf(remaining));
+    return create(firstVersion, remaining);
   }
 
   PartitionLayout withFirstVersion(long version) {
-    return new PartitionLayout(version, separateGroups);
+    return new PartitionLayout(version, separateGroups, mainFilter, columnSelections);
   }
 }

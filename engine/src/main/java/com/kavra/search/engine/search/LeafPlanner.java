@@ -69,7 +69,8 @@ final class LeafPlanner {
     this.state = state;
     this.context = context;
     this.leaf = context.getLeaf();
-    this.visibleDocuments = SearchScope.matchVisibleDocuments(leaf, state.scope().partitions());
+    this.visibleDocuments =
+        PartitionDocuments.matchWithoutLoading(context, state.scope().partitions());
   }
 
   LeafPlan planSearch(Scratch scratch) {

@@ -7,13 +7,16 @@ import com.kavra.search.engine.postings.set.DocumentSet;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
+import com.kavra.search.engine.search.match.Complement;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.LiveMatcher;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.model.PartitionFilter;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.lucene.util.FixedBitSet;
@@ -32,17 +35,47 @@ record PartitionDocuments(DocumentSet documents) implements LeafValue {
    * is invalid if {@code context} is suspended afterwards.
    */
   static Matcher matchVisibleDocuments(LeafContext context, Predicate<PartitionId> partitions) {
+    PartitionFilter.Selection selection = findMixedSelection(context.getLeaf(), partitions);
+    return selection == null
+        ? SearchScope.matchVisibleDocuments(context.getLeaf(), partitions)
+        : Conjunction.intersect(
+            LiveMatcher.matchLive(context.getLeaf()),
+            context.getValue(new Key(selection.included())).createMatcher(context));
+  }
+
+  /**
+   * Like {@link #matchVisibleDocuments}, but builds nothing. During a fence a read covers either
+   * the partitions that leave or all others, and {@link ColumnFiller} has cached the former.
+   */
+  static Matcher matchWithoutLoading(LeafContext context, Predicate<PartitionId> partitions) {
     Leaf leaf = context.getLeaf();
-    if (partitions != SearchScope.ALL_PARTITIONS && !leaf.isGrowing()) {
-      List<PartitionId> selected =
-          leaf.getPartitions().stream().filter(partitions).sorted().toList();
-      if (!selected.isEmpty() && selected.size() < leaf.getPartitions().size()) {
-        DocumentSet members = context.getValue(new Key(selected)).documents;
+    PartitionFilter.Selection selection = findMixedSelection(leaf, partitions);
+    if (selection != null) {
+      PartitionDocuments excluded = context.findOptionalValue(new Key(selection.excluded()));
+      PartitionDocuments members =
+          excluded != null ? excluded : context.findOptionalValue(new Key(selection.included()));
+      if (members != null) {
+        Matcher matcher = members.createMatcher(context);
         return Conjunction.intersect(
-            LiveMatcher.matchLive(leaf), SetMatcher.matchSet(members, leaf.getMaxDocument()));
+            LiveMatcher.matchLive(leaf), excluded != null ? Complement.negate(matcher) : matcher);
       }
     }
     return SearchScope.matchVisibleDocuments(leaf, partitions);
+  }
+
+  /** Returns null unless {@code leaf} is frozen, and has {@code partitions} and also others. */
+  private static PartitionFilter.@Nullable Selection findMixedSelection(
+      Leaf leaf, Predicate<PartitionId> partitions) {
+    if (partitions == SearchScope.ALL_PARTITIONS || leaf.isGrowing()) {
+      return null;
+    }
+    PartitionFilter.Selection selection =
+        PartitionFilter.from(partitions).selectPartitions(leaf.getPartitions());
+    return selection.included().isEmpty() || selection.excluded().isEmpty() ? null : selection;
+  }
+
+  private Matcher createMatcher(LeafContext context) {
+    return SetMatcher.matchSet(documents, context.getLeaf().getMaxDocument());
   }
 
   @Override
@@ -50,7 +83,7 @@ record PartitionDocuments(DocumentSet documents) implements LeafValue {
     return documents.getMemoryBytes();
   }
 
-  /** Has at least one of {@code partitions}, which ascend. */
+  /** Has at least one of {@code partitions}. */
   private record Key(List<PartitionId> partitions) implements LeafKey<PartitionDocuments> {
     private static final long BYTES_PER_PARTITION = 32;
 
@@ -87,7 +120,7 @@ record PartitionDocuments(DocumentSet documents) implements LeafValue {
 
     Loader(Leaf leaf, List<PartitionId> partitions) {
       this.leaf = leaf;
-      minOrdinal = partitions.getFirst().toOrdinal();
+      minOrdinal = Collections.min(partitions).toOrdinal();
       for (PartitionId partition : partitions) {
         selectedOffsets.set(partition.toOrdinal() - minOrdinal);
       }

@@ -495,10 +495,11 @@ final class LeafShardEngine implements ShardEngine {
     LoadedContent content = (LoadedContent) preparedImport;
     Set<PartitionId> partitions = content.listPartitions();
     removePartitions(partitions);
+    boolean wasEmpty = leaves.getLeaves().stream().allMatch(leaf -> leaf.getCurrentCount() == 0);
     content.leaves().forEach(meter::recordImport);
     addContent(content);
     if (!partitions.isEmpty()) {
-      context.liveCounts().addPartitions(partitions);
+      context.liveCounts().addPartitions(partitions, /* areOnlyDocuments= */ wasEmpty);
     }
     mergeScheduler.getWorkloadDetector().recordImport(partitions.size());
     onLayoutChange();
@@ -520,6 +521,12 @@ final class LeafShardEngine implements ShardEngine {
   @Override
   public void setOutgoingGroups(List<List<PartitionId>> groups) {
     context.liveCounts().setOutgoingGroups(groups);
+    mergeScheduler.getWorkloadDetector().setHasOutgoingPartitions(!groups.isEmpty());
+  }
+
+  @Override
+  public void setHasHiddenPartitions(boolean hasHiddenPartitions) {
+    mergeScheduler.getWorkloadDetector().setHasHiddenPartitions(hasHiddenPartitions);
   }
 
   @Override

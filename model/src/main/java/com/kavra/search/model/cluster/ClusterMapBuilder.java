@@ -2,11 +2,14 @@ package com.kavra.search.model.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.job.Job;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +111,7 @@ final class ClusterMapBuilder {
           editRouting(put.indexId(), routing -> routing.withGeneration(put.generation()));
       case MapChange.RemoveGeneration remove ->
           editRouting(remove.indexId(), routing -> routing.withoutGeneration(remove.number()));
-      case MapChange.AssignPartition assign ->
-          editRouting(assign.indexId(), routing -> assignPartition(routing, assign));
+      case MapChange.AssignPartition assign -> assignPartitions(List.of(assign));
       case MapChange.PutShard(ShardInfo shard) -> {
         shards.edit().put(shard.id(), shard);
         nextShardId = Math.max(nextShardId, shard.id().value() + 1);
@@ -131,6 +133,7 @@ final class ClusterMapBuilder {
         nextOperationId = Math.max(nextOperationId, move.id() + 1);
       }
       case MapChange.RemoveMove(long moveId) -> moves.edit().remove(moveId);
+      case MapChange.CompleteMoves(List<Long> moveIds) -> completeMoves(moveIds);
       case MapChange.PutSchemaChange(SchemaChange schemaChange) -> {
         schemaChanges.edit().put(schemaChange.id(), schemaChange);
         nextOperationId = Math.max(nextOperationId, schemaChange.id() + 1);
@@ -225,11 +228,41 @@ final class ClusterMapBuilder {
     table.put(indexId, edit.apply(table.getOrDefault(indexId, IndexRouting.EMPTY)));
   }
 
-  private static IndexRouting assignPartition(
-      IndexRouting routing, MapChange.AssignPartition assign) {
-    Generation generation = routing.findGeneration(assign.partition().generation());
-    checkArgument(generation != null, "partition %s is in no generation", assign.partition());
-    return routing.withGeneration(
-        generation.withShard(assign.partition().slot(), assign.shardId()));
+  private void completeMoves(List<Long> moveIds) {
+    List<MapChange.AssignPartition> assignments = new ArrayList<>();
+    for (long moveId : moveIds) {
+      MoveInfo move = moves.edit().remove(moveId);
+      checkArgument(move != null, "no move has id %s", moveId);
+      assignments.add(
+          new MapChange.AssignPartition(move.indexId(), move.partition(), move.target()));
+    }
+    assignPartitions(assignments);
+  }
+
+  /** Copies each generation once. */
+  private void assignPartitions(List<MapChange.AssignPartition> assignments) {
+    Table<IndexId, Integer, List<ShardId>> owners = HashBasedTable.create();
+    for (MapChange.AssignPartition assign : assignments) {
+      owners
+          .row(assign.indexId())
+          .computeIfAbsent(
+              assign.partition().generation(),
+              number -> new ArrayList<>(getGeneration(assign.indexId(), number).shardsBySlot()))
+          .set(assign.partition().slot(), assign.shardId());
+    }
+    for (Table.Cell<IndexId, Integer, List<ShardId>> cell : owners.cellSet()) {
+      Generation old = getGeneration(cell.getRowKey(), cell.getColumnKey());
+      editRouting(
+          cell.getRowKey(),
+          routing ->
+              routing.withGeneration(new Generation(old.number(), old.state(), cell.getValue())));
+    }
+  }
+
+  private Generation getGeneration(IndexId indexId, int number) {
+    Generation generation =
+        routings.edit().getOrDefault(indexId, IndexRouting.EMPTY).findGeneration(number);
+    checkArgument(generation != null, "index %s has no generation %s", indexId, number);
+    return generation;
   }
 }

@@ -35,10 +35,4 @@ public record Generation(int number, GenerationState state, List<ShardId> shards
   public Generation withState(GenerationState newState) {
     return new Generation(number, newState, shardsBySlot);
   }
-
-  public Generation withShard(int slot, ShardId shardId) {
-    List<ShardId> newShards = new ArrayList<>(shardsBySlot);
-    newShards.set(slot, shardId);
-    return new Generation(number, state, newShards);
-  }
 }

@@ -91,6 +91,12 @@ public sealed interface MapChange {
 
   record RemoveMove(long moveId) implements MapChange {}
 
+  /**
+   * Assigns the partition of each move to its target, and removes the move. Needs feature version
+   * 6.
+   */
+  record CompleteMoves(List<Long> moveIds) implements MapChange {}
+
   record PutSchemaChange(SchemaChange change) implements MapChange {}
 
   record RemoveSchemaChange(long changeId) implements MapChange {}

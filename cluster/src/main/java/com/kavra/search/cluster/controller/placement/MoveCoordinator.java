@@ -108,12 +108,15 @@ public final class MoveCoordinator {
    * move from a shard whose replicas differ would keep only the leader's content.
    */
   private List<MapChange.PutMove> planObsoleteAborts(ClusterMap map) {
+    Map<ShardId, Boolean> isDivergentBySource = new HashMap<>();
     return map.getMoves().stream()
         .filter(
             move ->
                 !move.abortRequested()
                     && (map.getShard(move.target()).state() == ShardState.DRAINING
-                        || context.reports().isDivergent(map.getShard(move.source()))))
+                        || isDivergentBySource.computeIfAbsent(
+                            move.source(),
+                            source -> context.reports().isDivergent(map.getShard(source)))))
         .map(move -> new MapChange.PutMove(move.withAbortRequested()))
         .toList();
   }
@@ -211,16 +214,25 @@ public final class MoveCoordinator {
 
   private static List<MapChange> planOutcomes(ClusterMap map, Map<MoveInfo, MovePhase> outcomes) {
     List<MapChange> changes = new ArrayList<>();
+    List<Long> completedIds = new ArrayList<>();
     outcomes.forEach(
         (move, phase) -> {
-          if (map.findMove(move.id()) != null) {
-            if (phase == MovePhase.COMPLETED) {
-              changes.add(
-                  new MapChange.AssignPartition(move.indexId(), move.partition(), move.target()));
-            }
-            changes.add(new MapChange.RemoveMove(move.id()));
+          if (map.findMove(move.id()) == null) {
+            return;
           }
+          if (phase == MovePhase.COMPLETED && combinesMoves(map)) {
+            completedIds.add(move.id());
+            return;
+          }
+          if (phase == MovePhase.COMPLETED) {
+            changes.add(
+                new MapChange.AssignPartition(move.indexId(), move.partition(), move.target()));
+          }
+          changes.add(new MapChange.RemoveMove(move.id()));
         });
+    if (!completedIds.isEmpty()) {
+      changes.add(new MapChange.CompleteMoves(completedIds));
+    }
     return changes;
   }
 

@@ -88,6 +88,7 @@ public final class Rebalancer {
         "start voter changes",
         current ->
             VoterPlanner.startVoterChanges(current, context.reports().prepareStates(current)));
+    context.commitIfNeeded("abort moves that lose zones", this::planZoneAborts);
     context.commitIfNeeded("change search replicas", this::planSearchReplicas);
     context.commitIfNeeded("remove empty shards", this::planShardRemovals);
     capacities.reconcile(this::isRebalancing);
@@ -163,6 +164,16 @@ public final class Rebalancer {
   private List<MapChange> planLayout(ClusterMap map, IndexMetadata index, GenerationSizes sizes) {
     return LayoutPlanner.planLayout(
         map, index, sizes, context.reports().getUsageTracker().findUsage(index.id()));
+  }
+
+  /** An operator's own moves may go to any shard. */
+  private List<MapChange.PutMove> planZoneAborts(ClusterMap map) {
+    return map.getMoves().isEmpty()
+        ? List.of()
+        : MoveScheduler.findMovesThatLoseZones(map, context.reports().prepareStates(map)).stream()
+            .filter(move -> !map.getPlacement(move.indexId()).manual())
+            .map(move -> new MapChange.PutMove(move.withAbortRequested()))
+            .toList();
   }
 
   private List<MapChange> planSearchReplicas(ClusterMap map) {

@@ -34,9 +34,9 @@ final class PartitionRouter {
   private record FencedRun(
       ShardLocation shard, boolean isSource, long firstEpoch, List<PartitionId> partitions) {
     boolean isContinuedBy(FencedRun next) {
-      return shard.equals(next.shard)
+      return firstEpoch + partitions.size() == next.firstEpoch
           && isSource == next.isSource
-          && firstEpoch + partitions.size() == next.firstEpoch
+          && shard.shardId().equals(next.shard.shardId())
           && partitions.getLast().compareTo(next.partitions.getFirst()) < 0;
     }
   }
@@ -156,9 +156,9 @@ final class PartitionRouter {
 
   /** The batches of several targets interleave, so {@code next} may continue any run. */
   private static void addRun(List<FencedRun> runs, FencedRun next, boolean joinsRuns) {
-    for (FencedRun run : runs.reversed()) {
-      if (joinsRuns && run.isContinuedBy(next)) {
-        run.partitions.addAll(next.partitions);
+    for (int index = runs.size() - 1; joinsRuns && index >= 0; index--) {
+      if (runs.get(index).isContinuedBy(next)) {
+        runs.get(index).partitions.add(next.partitions.getFirst());
         return;
       }
     }

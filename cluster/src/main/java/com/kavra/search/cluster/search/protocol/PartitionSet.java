@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.search.protocol;
 
+import com.kavra.search.model.PartitionFilter;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable set of partitions that is cheap to send and to compare. */
 public final class PartitionSet {
@@ -15,6 +17,9 @@ public final class PartitionSet {
   public static final Codec<PartitionSet> CODEC = Codec.of(PartitionSet::write, PartitionSet::read);
 
   private final int[] sortedOrdinals;
+
+  /** Built at its first use. A race builds it twice. */
+  private volatile @Nullable PartitionFilter filter;
 
   private PartitionSet(int[] sortedOrdinals) {
     this.sortedOrdinals = sortedOrdinals;
@@ -38,6 +43,16 @@ public final class PartitionSet {
 
   public boolean contains(PartitionId partition) {
     return Arrays.binarySearch(sortedOrdinals, partition.toOrdinal()) >= 0;
+  }
+
+  /** Returns a filter of these partitions, which is shared by the reads that share this set. */
+  public PartitionFilter getFilter() {
+    PartitionFilter result = filter;
+    if (result == null) {
+      result = PartitionFilter.including(toList());
+      filter = result;
+    }
+    return result;
   }
 
   /** Returns the index in {@link #toList} of a partition of this set. */

@@ -130,10 +130,31 @@ public record QueryRequest(
         statistics,
         SearchClass.EXPENSIVE,
         costClass,
-        QueryLimits.NONE,
+        new QueryLimits(
+            limits.sharedDocumentCount(),
+            null,
+            QueryLimits.NONE.bucketLimit(),
+            QueryLimits.FetchMode.NONE,
+            null),
         lease.toMillis(),
         /* compiled= */ null,
         compiled == null ? compactSearch : Optional::empty);
+  }
+
+  /** Returns this replay as a search of several shards asks for it. Needs feature version 6. */
+  QueryRequest toGuessedReplay(SearchClass replayClass) {
+    QueryLimits replayLimits = limits.withFetchMode(QueryLimits.FetchMode.CANDIDATES);
+    return new QueryRequest(
+        json,
+        nowMillis,
+        fallbackFields,
+        statistics,
+        replayClass,
+        costClass,
+        statistics.length == 0 ? replayLimits : replayLimits.withCounts(),
+        leaseMillis,
+        /* compiled= */ null,
+        compactSearch);
   }
 
   /** See {@link SearchShape}. Needs the JSON. */

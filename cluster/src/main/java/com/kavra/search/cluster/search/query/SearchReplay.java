@@ -5,13 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
+import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.PartitionSet;
-import com.kavra.search.cluster.search.protocol.ReadMessages;
-import com.kavra.search.cluster.search.protocol.ReadRequest;
-import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.search.serving.ActiveRead;
-import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.cluster.shard.ownership.ShardLocation;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
@@ -27,8 +26,10 @@ import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -46,7 +47,29 @@ public final class SearchReplay {
   /** Field patterns and synonyms give a short search a large plan. */
   private static final int MAX_PLAN_BYTES = 2048;
 
-  private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
+  static final Duration TIME_LIMIT = Duration.ofSeconds(15);
+
+  /** From this rate of the source on, a new shard gets at least {@link #MIN_BUSY_SEARCH_COUNT}. */
+  private static final double MIN_BUSY_SEARCHES_PER_SECOND = 50;
+
+  /** Twice the calls after which the JVM optimizes a method. */
+  private static final int MIN_BUSY_SEARCH_COUNT = 10_000;
+
+  /** The replay to a new shard has the searches that its replica will serve in this time. */
+  private static final int REPLAYED_SECONDS = 5;
+
+  /** A frame has the searches that the source serves in this time. */
+  private static final double FRAME_SECONDS = 0.008;
+
+  private static final int MIN_FRAME_ITEM_COUNT = 3;
+
+  /** Bounds the search of the ring for an index that has few of its entries. */
+  private static final int MAX_PASS_COUNT = 256;
+
+  /** The source serves clients meanwhile, so its replay is short and slow. */
+  private static final int SOURCE_SEARCH_COUNT = 128;
+
+  private static final Duration SOURCE_MESSAGE_INTERVAL = Duration.ofMillis(40);
 
   /**
    * The first partition of this size that a shard imports gets every recorded search, to fill its
@@ -66,8 +89,6 @@ public final class SearchReplay {
   /** A sample is divided among replays, because each waits for a read barrier at every search. */
   private static final int SEARCHES_PER_LOCAL_REPLAY = 32;
 
-  private static final int MAX_FETCHED_HIT_COUNT = 4;
-
   private static final long MAX_SAMPLE_AGE_MILLIS = 5000;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
   private static final MessageType<Integer, SearchSample> SAMPLE =
@@ -85,7 +106,7 @@ public final class SearchReplay {
   /** Updated without synchronization: a lost increment only overwrites a sample. */
   private int recordedCount;
 
-  private record RecordedSearch(IndexId indexId, long schemaEpoch, QueryRequest request) {}
+  record RecordedSearch(IndexId indexId, long schemaEpoch, QueryRequest request) {}
 
   SearchReplay(SearchEnvironment environment, ReadDispatcher dispatcher) {
     this.environment = environment;
@@ -111,29 +132,107 @@ public final class SearchReplay {
   }
 
   /**
-   * Sends recorded searches to the replica of {@code target} on {@code node}, one at a time.
-   * Completes normally after the last one, at the first failure, or at the time limit.
+   * Sends recorded searches to the replicas of {@code target}, for the {@code partitions} that it
+   * imports. The replicas of {@code source} get a few for its other partitions, which is what
+   * searches ask them during the fence. Completes within a time limit, and never fails.
    */
-  public CompletableFuture<Void> replaySearches(
-      NodeId node, ShardId target, List<PartitionId> partitions, long totalBytes) {
+  public CompletableFuture<Void> replayForMove(
+      ShardLocation source, ShardLocation target, List<PartitionId> partitions, long totalBytes) {
     ClusterMap map = environment.mapSource().getMap();
-    ShardInfo shard = map.findShard(target);
+    ShardInfo shard = map.findShard(target.shardId());
     if (shard == null) {
       return completedFuture(null);
     }
-    int ownedCount =
-        map.getRouting(shard.indexId())
-            .getPartitionsByShard()
-            .getOrDefault(target, List.of())
-            .size();
-    List<RecordedSearch> selected =
-        IntStream.range(0, CAPACITY)
-            .mapToObj(searches::get)
-            .filter(search -> search != null && search.indexId().equals(shard.indexId()))
-            .limit(computeSearchCount(totalBytes, partitions.size(), ownedCount))
-            .toList();
-    return new Replay(node, ShardTarget.createForWarmUp(target, partitions), selected.iterator())
-        .start();
+    IndexMetadata index = map.getIndex(shard.indexId());
+    Map<ShardId, List<PartitionId>> owned = map.getRouting(index.id()).getPartitionsByShard();
+    int ownedCount = owned.getOrDefault(target.shardId(), List.of()).size();
+    double rate = computeSearchRate(index.id());
+    int searchCount = computeSearchCount(totalBytes, partitions.size(), ownedCount, rate);
+    List<CompletableFuture<Void>> replays = new ArrayList<>();
+    for (NodeId node : target.replicas()) {
+      // A shard that serves no client yet can spare its search workers.
+      SearchClass searchClass = ownedCount == 0 ? SearchClass.SIMPLE : SearchClass.EXPENSIVE;
+      replays.add(
+          createSender(node, target.shardId(), partitions, index, searchClass, searchCount)
+              .start(Duration.ZERO));
+    }
+    List<PartitionId> remaining = new ArrayList<>(owned.getOrDefault(source.shardId(), List.of()));
+    remaining.removeAll(new HashSet<>(partitions));
+    if (!remaining.isEmpty() && rate >= MIN_BUSY_SEARCHES_PER_SECOND) {
+      for (NodeId node : source.replicas()) {
+        replays.add(
+            createSender(
+                    node,
+                    source.shardId(),
+                    remaining,
+                    index,
+                    SearchClass.EXPENSIVE,
+                    Math.min(searchCount, SOURCE_SEARCH_COUNT))
+                .start(SOURCE_MESSAGE_INTERVAL));
+      }
+    }
+    return CompletableFuture.allOf(replays.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Reads the ring as the replay proceeds, so a busy source repeats no search. */
+  private ReplaySender createSender(
+      NodeId node,
+      ShardId shardId,
+      List<PartitionId> partitions,
+      IndexMetadata index,
+      SearchClass searchClass,
+      int searchCount) {
+    double rate = computeSearchRate(index.id());
+    boolean sendsFrames =
+        environment.mapSource().getMap().getFeatureVersion().isAtLeast(FeatureVersion.V6);
+    int passCount = rate >= MIN_BUSY_SEARCHES_PER_SECOND ? MAX_PASS_COUNT : 1;
+    Iterator<RecordedSearch> selected =
+        IntStream.range(0, passCount * CAPACITY)
+            .mapToObj(position -> searches.get(position % CAPACITY))
+            .filter(
+                search ->
+                    search != null
+                        && search.indexId().equals(index.id())
+                        && search.schemaEpoch() == index.schema().epoch())
+            .limit(searchCount)
+            .map(
+                search ->
+                    new RecordedSearch(
+                        index.id(),
+                        search.schemaEpoch(),
+                        sendsFrames
+                            ? search.request().toGuessedReplay(searchClass)
+                            : search.request()))
+            .iterator();
+    int frameItemCount =
+        sendsFrames
+            ? Math.clamp((long) (rate * FRAME_SECONDS), MIN_FRAME_ITEM_COUNT, Frame.MAX_ITEM_COUNT)
+            : 0;
+    return new ReplaySender(
+        environment,
+        dispatcher,
+        node,
+        ShardTarget.createForWarmUp(shardId, partitions),
+        selected,
+        frameItemCount);
+  }
+
+  /** Returns how many searches of {@code indexId} this node has recently served in a second. */
+  private double computeSearchRate(IndexId indexId) {
+    long nowMillis = environment.executor().getEpochMillis();
+    long spanMillis = 1;
+    int searchCount = 0;
+    for (int position = 0; position < CAPACITY; position++) {
+      RecordedSearch search = searches.get(position);
+      long ageMillis = search == null ? Long.MAX_VALUE : nowMillis - search.request().nowMillis();
+      spanMillis = Math.clamp(ageMillis, spanMillis, MAX_SAMPLE_AGE_MILLIS);
+      if (search != null
+          && ageMillis <= MAX_SAMPLE_AGE_MILLIS
+          && search.indexId().equals(indexId)) {
+        searchCount++;
+      }
+    }
+    return 1000.0 * searchCount / (double) spanMillis;
   }
 
   /**
@@ -163,8 +262,14 @@ public final class SearchReplay {
         Lists.partition(selected, SEARCHES_PER_LOCAL_REPLAY).stream()
             .map(
                 part ->
-                    new Replay(environment.transport().getLocalNodeId(), target, part.iterator())
-                        .start())
+                    new ReplaySender(
+                            environment,
+                            dispatcher,
+                            environment.transport().getLocalNodeId(),
+                            target,
+                            part.iterator(),
+                            /* frameItemCount= */ 0)
+                        .start(Duration.ZERO))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -217,7 +322,11 @@ public final class SearchReplay {
   }
 
   /** {@code ownedCount} is the number of partitions that the target serves already. */
-  private static int computeSearchCount(long importedBytes, int importedCount, int ownedCount) {
+  private static int computeSearchCount(
+      long importedBytes, int importedCount, int ownedCount, double searchesPerSecond) {
+    if (ownedCount == 0 && searchesPerSecond >= MIN_BUSY_SEARCHES_PER_SECOND) {
+      return (int) Math.max(MIN_BUSY_SEARCH_COUNT, REPLAYED_SECONDS * searchesPerSecond);
+    }
     int fullCount =
         importedBytes >= LARGE_PARTITION_BYTES
                 || (ownedCount == 0 && importedCount >= LARGE_BATCH_PARTITION_COUNT)
@@ -226,86 +335,5 @@ public final class SearchReplay {
     return ownedCount == 0 || importedBytes >= SMALL_PARTITION_BYTES
         ? fullCount * importedCount / (importedCount + ownedCount)
         : 0;
-  }
-
-  /** The replay to one replica. Futures order its steps. */
-  private final class Replay {
-    private final NodeId node;
-    private final ShardTarget target;
-    private final Iterator<RecordedSearch> remainingSearches;
-    private final CompletableFuture<Void> completion = new CompletableFuture<>();
-    private final long deadlineNanos =
-        environment.executor().getMonotonicNanos() + TIME_LIMIT.toNanos();
-
-    Replay(NodeId node, ShardTarget target, Iterator<RecordedSearch> remainingSearches) {
-      this.node = node;
-      this.target = target;
-      this.remainingSearches = remainingSearches;
-    }
-
-    CompletableFuture<Void> start() {
-      sendNextSearch();
-      return completion;
-    }
-
-    private void sendNextSearch() {
-      Duration timeout =
-          Duration.ofNanos(deadlineNanos - environment.executor().getMonotonicNanos());
-      if (!remainingSearches.hasNext() || !timeout.isPositive()) {
-        completion.complete(null);
-        return;
-      }
-      RecordedSearch search = remainingSearches.next();
-      long requestId = dispatcher.createRequestId();
-      ReadRequest<QueryRequest> request =
-          new ReadRequest<>(
-              requestId,
-              /* searchId= */ requestId,
-              search.indexId(),
-              search.schemaEpoch(),
-              /* toleratesNextEpoch= */ false,
-              /* newestGeneration= */ Integer.MAX_VALUE,
-              timeout.toMillis(),
-              /* hasCredit= */ false,
-              /* isLaterRound= */ false,
-              List.of(target),
-              /* releasedIds= */ List.of(),
-              search.request());
-      var _ =
-          environment
-              .transport()
-              .send(node, QueryMessages.QUERY, request, timeout)
-              .thenCompose(response -> fetchTopHits(request.requestId(), response, timeout))
-              .whenCompleteAsync(
-                  (_, failure) -> {
-                    if (failure == null) {
-                      sendNextSearch();
-                    } else {
-                      completion.complete(null);
-                    }
-                  },
-                  environment.executor());
-    }
-
-    /** Also releases the snapshot that the query has pinned. */
-    private CompletableFuture<Void> fetchTopHits(
-        long requestId, ReadResponse<QueryReply> response, Duration timeout) {
-      QueryReply reply = response.body();
-      if (reply == null || !response.pinned()) {
-        return completedFuture(null);
-      }
-      List<RankedHit> hits =
-          reply.result().result().hits().stream().limit(MAX_FETCHED_HIT_COUNT).toList();
-      QueryMessages.FollowUp<List<RankedHit>> fetch =
-          new QueryMessages.FollowUp<>(requestId, reply.executionId(), hits);
-      return environment
-          .transport()
-          .send(node, QueryMessages.FETCH, fetch, timeout)
-          .thenAccept(
-              _ ->
-                  environment
-                      .transport()
-                      .sendOneWay(node, ReadMessages.RELEASE, List.of(requestId)));
-    }
   }
 }

@@ -11,13 +11,16 @@ import com.kavra.search.model.PartitionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Decides which of the requested partitions a snapshot may serve (I6). Thread-safe. */
 final class CoverResolver {
-  /**
-   * The answer for all partitions that a table owns, which is what nearly every search requests.
-   */
-  private final Map<PartitionTable, CachedResolution> cache = new MapMaker().weakKeys().makeMap();
+  /** A cutover has requests before the fence, for the fenced partitions, and after the move. */
+  private static final int MAX_CACHED_COUNT = 8;
+
+  /** The newest answers of each table. The reads that share one also share its partition filter. */
+  private final Map<PartitionTable, List<CachedResolution>> cache =
+      new MapMaker().weakKeys().makeMap();
 
   /**
    * The answer for one target.
@@ -31,15 +34,24 @@ final class CoverResolver {
       ShardTarget target, int newestGeneration, Resolution resolution) {}
 
   Resolution resolve(PartitionTable table, ShardTarget target, int newestGeneration) {
-    CachedResolution cached = cache.get(table);
-    if (cached != null
-        && cached.newestGeneration() == newestGeneration
-        && cached.target().equals(target)) {
-      return cached.resolution();
+    List<CachedResolution> entries = cache.getOrDefault(table, List.of());
+    for (CachedResolution cached : entries) {
+      if (cached.newestGeneration() == newestGeneration && cached.target().equals(target)) {
+        return cached.resolution();
+      }
     }
     Resolution resolution = computeResolution(table, target, newestGeneration);
-    if (resolution.readable().getSize() >= table.getOwnedCount()) {
-      cache.put(table, new CachedResolution(target, newestGeneration, resolution));
+    // Each GET names other partitions, and must not evict what searches request.
+    if (resolution.readable().getSize() >= table.getOwnedCount()
+        || target.isWarmUp()
+        || target.permittedFenceEpoch() != ShardTarget.NO_FENCE
+        || !resolution.cover().isComplete()) {
+      cache.put(
+          table,
+          Stream.concat(
+                  Stream.of(new CachedResolution(target, newestGeneration, resolution)),
+                  entries.stream().limit(MAX_CACHED_COUNT - 1))
+              .toList());
     }
     return resolution;
   }

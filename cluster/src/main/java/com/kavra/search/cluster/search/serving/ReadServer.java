@@ -46,6 +46,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReadServer {
   private static final int MAX_READ_COUNT = 131_072;
 
+  /** A read waits for the end of a fence if it has so many partitions, or the queue this delay. */
+  private static final int MIN_COSTLY_PARTITION_COUNT = 256;
+
+  private static final long MIN_BUSY_QUEUE_DELAY_NANOS = 2_000_000;
+  private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
+
   private final Transport transport;
   private final SerialExecutor executor;
   private final Scheduler scheduler;
@@ -378,12 +384,24 @@ public final class ReadServer {
     }
     return barrierTracker
         .awaitBarrier(replica, sender, planningId, requestId)
+        .thenCompose(_ -> awaitFenceIfBusy(replica, target))
         .handle(
             (_, failure) ->
                 failure == null
                     ? new BarrierOutcome(replica, "")
                     : new BarrierOutcome(
                         null, String.valueOf(KavraException.unwrap(failure).getMessage())));
+  }
+
+  /** A later snapshot is as fresh. */
+  private CompletableFuture<Void> awaitFenceIfBusy(ReadableReplica replica, ShardTarget target) {
+    CompletableFuture<Void> fenceEnd = replica.getFenceEnd();
+    return !fenceEnd.isDone()
+            && target.permittedFenceEpoch() == ShardTarget.NO_FENCE
+            && (target.partitions().getSize() >= MIN_COSTLY_PARTITION_COUNT
+                || scheduler.estimateQueueDelayNanos() > MIN_BUSY_QUEUE_DELAY_NANOS)
+        ? fenceEnd
+        : NO_WAIT;
   }
 
   private <Q, R> CompletableFuture<ReadResponse<R>> serveRead(

@@ -22,6 +22,6 @@ public record ShardView(
 
   /** Returns the filter that the engine must apply to the snapshot's documents. */
   public Predicate<PartitionId> getPartitionFilter() {
-    return wholeShard ? SearchScope.ALL_PARTITIONS : partitions::contains;
+    return wholeShard ? SearchScope.ALL_PARTITIONS : partitions.getFilter();
   }
 }

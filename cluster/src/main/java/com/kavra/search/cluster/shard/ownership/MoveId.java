@@ -3,6 +3,7 @@ package com.kavra.search.cluster.shard.ownership;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.codec.Codec;
 
 /**
  * Identifies one attempt to move a partition.
@@ -11,6 +12,11 @@ import com.kavra.search.model.PartitionId;
  *     partition
  */
 public record MoveId(PartitionId partition, long epoch) {
+  public static final Codec<MoveId> CODEC =
+      Codec.of(
+          (writer, move) -> writer.writeVarInt(move.partition.toOrdinal()).writeVarLong(move.epoch),
+          reader -> new MoveId(PartitionId.fromOrdinal(reader.readVarInt()), reader.readVarLong()));
+
   public MoveId {
     checkArgument(epoch > 0, "epoch must be positive, got %s", epoch);
   }

@@ -1,5 +1,8 @@
 package com.kavra.search.cluster.shard.ownership;
 
+import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.codec.BinaryWriter;
+import com.kavra.search.model.codec.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,27 @@ public record MoveStatus(
     long pendingChangeCount,
     long estimatedRemainingMillis,
     @Nullable String failure) {
+  private static final MovePhase[] PHASES = MovePhase.values();
+
+  public static final Codec<MoveStatus> CODEC =
+      Codec.of(
+          (writer, status) ->
+              writer
+                  .writeEnum(status.phase)
+                  .writeVarLong(status.copiedBytes)
+                  .writeVarLong(status.totalBytes)
+                  .writeVarLong(status.pendingChangeCount)
+                  .writeSignedVarLong(status.estimatedRemainingMillis)
+                  .writeNullable(status.failure, BinaryWriter::writeString),
+          reader ->
+              new MoveStatus(
+                  reader.readEnum(PHASES),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  reader.readSignedVarLong(),
+                  reader.readNullable(BinaryReader::readString)));
+
   /** Returns a status that has no figures. */
   public static MoveStatus of(MovePhase phase) {
     return new MoveStatus(phase, 0, 0, 0, phase.isFinal() ? 0 : -1, null);

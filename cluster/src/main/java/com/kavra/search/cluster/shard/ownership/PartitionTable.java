@@ -17,14 +17,17 @@ import java.util.function.Supplier;
  * share an instance until a state changes, so values derived from it can be cached by identity.
  */
 public final class PartitionTable {
-  public static final PartitionTable EMPTY = new PartitionTable(PartitionMap.getEmpty(), 0, 0);
+  public static final PartitionTable EMPTY = new PartitionTable(PartitionMap.getEmpty(), 0, 0, 0);
 
   private final PartitionMap<PartitionState> states;
   private final Supplier<SortedMap<PartitionId, PartitionState>> sortedStates;
   private final int ownedCount;
   private final int storedCount;
+  private final int fencedCount;
 
-  private PartitionTable(PartitionMap<PartitionState> states, int ownedCount, int storedCount) {
+  private PartitionTable(
+      PartitionMap<PartitionState> states, int ownedCount, int storedCount, int fencedCount) {
+    this.fencedCount = fencedCount;
     this.states = states;
     this.ownedCount = ownedCount;
     this.storedCount = storedCount;
@@ -64,6 +67,10 @@ public final class PartitionTable {
     return storedCount;
   }
 
+  public int getFencedCount() {
+    return fencedCount;
+  }
+
   /** Returns the partitions that are active and unfenced, in order. */
   public List<PartitionId> getOwnedPartitions() {
     return List.copyOf(Maps.filterValues(getStates(), state -> state.phase().isOwned()).keySet());
@@ -81,12 +88,16 @@ public final class PartitionTable {
     }
     int newOwnedCount = ownedCount;
     int newStoredCount = storedCount;
+    int newFencedCount = fencedCount;
     for (Map.Entry<PartitionId, PartitionState> change : changedStates.entrySet()) {
       PartitionPhase before = getState(change.getKey()).phase();
       PartitionPhase after = change.getValue().phase();
       newOwnedCount += Boolean.compare(after.isOwned(), before.isOwned());
       newStoredCount += Boolean.compare(after.hasDocuments(), before.hasDocuments());
+      newFencedCount +=
+          Boolean.compare(after == PartitionPhase.FENCED, before == PartitionPhase.FENCED);
     }
-    return new PartitionTable(states.withValues(changedStates), newOwnedCount, newStoredCount);
+    return new PartitionTable(
+        states.withValues(changedStates), newOwnedCount, newStoredCount, newFencedCount);
   }
 }

@@ -28,6 +28,20 @@ public record ShardLocation(ShardId shardId, List<NodeId> replicas) {
     replicas = List.copyOf(replicas);
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return this == other
+        || (other instanceof ShardLocation location
+            && shardId.equals(location.shardId)
+            && replicas.equals(location.replicas));
+  }
+
+  /** Omits the replicas, because a reply during a cutover has a location for each partition. */
+  @Override
+  public int hashCode() {
+    return shardId.value();
+  }
+
   /** Returns the location that the cluster map records for {@code shard}. */
   public static ShardLocation of(ShardInfo shard) {
     return new ShardLocation(shard.id(), shard.membership().getVotersAndJoiners());

@@ -1,6 +1,9 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -79,9 +82,29 @@ public sealed interface CommandResult extends EntryResult {
   record TargetState(ImportPhase phase, long nextSequenceNumber, long oldestSchemaEpoch)
       implements CommandResult {}
 
-  record SourceStates(List<SourceState> states) implements CommandResult {}
+  record SourceStates(@JsonIgnore List<SourceState> states) implements CommandResult {
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    static SourceStates decode(@JsonProperty("bytes") byte[] bytes) {
+      return new SourceStates(MoveStepCodec.SOURCE_STATES.decode(bytes));
+    }
 
-  record TargetStates(List<TargetState> states) implements CommandResult {}
+    @JsonProperty("bytes")
+    byte[] encode() {
+      return MoveStepCodec.SOURCE_STATES.encode(states);
+    }
+  }
+
+  record TargetStates(@JsonIgnore List<TargetState> states) implements CommandResult {
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    static TargetStates decode(@JsonProperty("bytes") byte[] bytes) {
+      return new TargetStates(MoveStepCodec.TARGET_STATES.decode(bytes));
+    }
+
+    @JsonProperty("bytes")
+    byte[] encode() {
+      return MoveStepCodec.TARGET_STATES.encode(states);
+    }
+  }
 
   /** The states of a move on its target. The last two are final. */
   enum ImportPhase {

@@ -1,10 +1,13 @@
 package com.kavra.search.cluster.shard.protocol;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.shard.ownership.AssignedPartition;
 import com.kavra.search.cluster.shard.ownership.ExportId;
 import com.kavra.search.cluster.shard.ownership.MoveId;
@@ -213,13 +216,33 @@ public sealed interface ShardCommand {
    * Has the effect of its steps in turn, and no snapshot lies between them. Results in {@link
    * CommandResult.SourceStates}. Needs feature version 6.
    */
-  record SourceSteps(List<SourceCommand> steps) implements ShardCommand {}
+  record SourceSteps(@JsonIgnore List<SourceCommand> steps) implements ShardCommand {
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    static SourceSteps decode(@JsonProperty("bytes") byte[] bytes) {
+      return new SourceSteps(MoveStepCodec.SOURCE_STEPS.decode(bytes));
+    }
+
+    @JsonProperty("bytes")
+    byte[] encode() {
+      return MoveStepCodec.SOURCE_STEPS.encode(steps);
+    }
+  }
 
   /**
    * Like {@link SourceSteps}, with no {@link Import}. Results in {@link
    * CommandResult.TargetStates}.
    */
-  record TargetSteps(List<TargetCommand> steps) implements ShardCommand {}
+  record TargetSteps(@JsonIgnore List<TargetCommand> steps) implements ShardCommand {
+    @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+    static TargetSteps decode(@JsonProperty("bytes") byte[] bytes) {
+      return new TargetSteps(MoveStepCodec.TARGET_STEPS.decode(bytes));
+    }
+
+    @JsonProperty("bytes")
+    byte[] encode() {
+      return MoveStepCodec.TARGET_STEPS.encode(steps);
+    }
+  }
 
   /** A step of a move in the source's log. Results in {@link CommandResult.SourceState}. */
   sealed interface SourceCommand extends ShardCommand {
@@ -352,7 +375,11 @@ public sealed interface ShardCommand {
           List<EmptiedShard> emptiedShards,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
           List<JobReceipts> jobs)
-      implements ChangeCommand {}
+      implements ChangeCommand {
+    public boolean hasReceipts() {
+      return Iterables.any(jobs, job -> !job.receipts().isEmpty());
+    }
+  }
 
   /** Ensures that the move never activates, unless it already has. */
   record Abort(MoveId move) implements TargetCommand {}

@@ -50,9 +50,7 @@ public final class ShardMessages {
    */
   public static final MessageType<MovesRequest, LeaderReply<MoveStatuses>> CONTROL_MOVES =
       new MessageType<>(
-          "shard.control_moves",
-          Codec.ofRecord(MovesRequest.class),
-          LeaderReply.createCodec(Codec.ofRecord(MoveStatuses.class)));
+          "shard.control_moves", MovesRequest.CODEC, LeaderReply.createCodec(MoveStatuses.CODEC));
 
   public static final MessageType<ShardId, LeaderView> GET_LEADER =
       new MessageType<>(
@@ -100,6 +98,22 @@ public final class ShardMessages {
       ShardLocation target,
       List<MoveId> startedMoves,
       List<MoveId> abortedMoves) {
+    static final Codec<MovesRequest> CODEC =
+        Codec.of(
+            (writer, request) -> {
+              ShardLocation.CODEC.write(
+                  writer.writeVarInt(request.sourceId.value()), request.target);
+              writer
+                  .writeList(request.startedMoves, MoveId.CODEC::write)
+                  .writeList(request.abortedMoves, MoveId.CODEC::write);
+            },
+            reader ->
+                new MovesRequest(
+                    new ShardId(reader.readVarInt()),
+                    ShardLocation.CODEC.read(reader),
+                    reader.readList(MoveId.CODEC::read),
+                    reader.readList(MoveId.CODEC::read)));
+
     /** Returns the requests of the started moves, then those of the aborted ones. */
     public List<MoveRequest> listRequests() {
       return Stream.concat(
@@ -110,7 +124,12 @@ public final class ShardMessages {
   }
 
   /** In the order of {@link MovesRequest#listRequests}. */
-  public record MoveStatuses(List<MoveStatus> statuses) {}
+  public record MoveStatuses(List<MoveStatus> statuses) {
+    static final Codec<MoveStatuses> CODEC =
+        Codec.of(
+            (writer, reply) -> writer.writeList(reply.statuses, MoveStatus.CODEC::write),
+            reader -> new MoveStatuses(reader.readList(MoveStatus.CODEC::read)));
+  }
 
   /**
    * What one node knows about a shard's group.

@@ -122,13 +122,18 @@ public final class JobTable {
 
   /** Returns every job, with its receipts in the selected partitions. */
   public List<JobReceipts> exportJobs(Predicate<PartitionId> isSelected) {
-    return entries.entrySet().stream()
-        .map(entry -> entry.getValue().toReceipts(entry.getKey(), isSelected))
-        .toList();
+    return entries.isEmpty()
+        ? List.of()
+        : entries.entrySet().stream()
+            .map(entry -> entry.getValue().toReceipts(entry.getKey(), isSelected))
+            .toList();
   }
 
   /** Merges a result of {@link #exportJobs} into this table. */
   void importJobs(List<JobReceipts> jobs, FeatureVersion version) {
+    if (jobs.isEmpty()) {
+      return;
+    }
     for (JobReceipts job : jobs) {
       evictJobs(job.jobId(), job.attempt(), version);
       mergeJob(job);

@@ -1,5 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.kavra.search.cluster.shard.ownership.ExportId;
@@ -96,7 +97,7 @@ final class MoveApplier {
   /** Removes the documents that the last steps have dropped, in one pass. Must follow the steps. */
   void finishDrops() {
     if (!droppedPartitions.isEmpty()) {
-      engine.dropPartitions(Set.copyOf(droppedPartitions));
+      engine.dropPartitions(ImmutableSet.copyOf(droppedPartitions));
       droppedPartitions.clear();
     }
   }

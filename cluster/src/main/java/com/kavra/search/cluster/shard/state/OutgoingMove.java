@@ -1,7 +1,6 @@
 package com.kavra.search.cluster.shard.state;
 
 import com.kavra.search.cluster.shard.ownership.MoveId;
-import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.codec.BinaryReader;
 import com.kavra.search.model.codec.BinaryWriter;
 import java.util.Map;
@@ -75,19 +74,15 @@ public final class OutgoingMove {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer
-        .writeVarInt(id.partition().toOrdinal())
-        .writeVarLong(id.epoch())
-        .writeBoolean(isAbortRequested);
+    MoveId.CODEC.write(writer, id);
+    writer.writeBoolean(isAbortRequested);
     writer.writeVarInt(changedIds.getIdCount());
     getChangedIds(0)
         .forEach(change -> writer.writeString(change.getValue()).writeVarLong(change.getKey()));
   }
 
   static OutgoingMove readFrom(BinaryReader reader) {
-    OutgoingMove move =
-        new OutgoingMove(
-            new MoveId(PartitionId.fromOrdinal(reader.readVarInt()), reader.readVarLong()));
+    OutgoingMove move = new OutgoingMove(MoveId.CODEC.read(reader));
     boolean isAbortRequested = reader.readBoolean();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       move.recordChange(reader.readString(), reader.readVarLong());

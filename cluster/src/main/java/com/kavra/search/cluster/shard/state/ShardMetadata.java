@@ -289,13 +289,16 @@ public final class ShardMetadata {
     partitions = partitions.withStates(states);
     states.forEach(
         (partition, state) -> {
-          if (latestInspections.containsRow(partition)) {
+          if (!latestInspections.isEmpty() && latestInspections.containsRow(partition)) {
             latestInspections.row(partition).keySet().removeIf(epoch -> epoch <= state.epoch());
           }
         });
-    changeParts
-        .keySet()
-        .removeIf(partition -> partitions.getState(partition).phase() != PartitionPhase.IMPORTING);
+    if (!changeParts.isEmpty()) {
+      changeParts
+          .keySet()
+          .removeIf(
+              partition -> partitions.getState(partition).phase() != PartitionPhase.IMPORTING);
+    }
   }
 
   /**
@@ -328,6 +331,9 @@ public final class ShardMetadata {
   }
 
   void addEmptiedShards(List<EmptiedShard> shards) {
+    if (shards.isEmpty() || shards.equals(emptiedShards)) {
+      return;
+    }
     SequencedMap<ShardId, Long> counts = new LinkedHashMap<>();
     for (EmptiedShard shard : Iterables.concat(emptiedShards, shards)) {
       counts.putLast(

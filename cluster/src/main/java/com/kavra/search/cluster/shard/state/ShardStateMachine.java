@@ -298,6 +298,9 @@ public final class ShardStateMachine implements StateMachine<EntryResult> {
             metadata.getEmptiedShards(),
             getEngine().createSnapshot()));
     getEngine().setOutgoingGroups(metadata.getOutgoingGroups());
+    getEngine()
+        .setHasHiddenPartitions(
+            metadata.getPartitions().getStoredCount() > metadata.getPartitions().getOwnedCount());
     getEngine().setMetadataBytes(metadata.getSessionBytes() + metadata.computeMoveBytes());
     getEngine().setSuspended(metadata.getServingState().isSuspended());
     publishAction.run();

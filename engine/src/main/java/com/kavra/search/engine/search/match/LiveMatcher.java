@@ -5,13 +5,14 @@ import com.kavra.search.engine.batch.Compaction;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.postings.set.Window;
+import com.kavra.search.model.PartitionFilter;
 import com.kavra.search.model.PartitionId;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The documents of a leaf that are live in its snapshot. Not thread-safe. */
 public final class LiveMatcher extends Matcher {
+  private static final float GROWING_LEAF_DENSITY = 0.5f;
+
   private final DocumentBits liveDocuments;
   private final int liveCount;
 
@@ -29,19 +30,19 @@ public final class LiveMatcher extends Matcher {
 
   /** Returns a matcher that a live document satisfies if it is in one of {@code partitions}. */
   public static Matcher matchPartitions(Leaf leaf, Predicate<PartitionId> partitions) {
-    Set<PartitionId> leafPartitions = leaf.getPartitions();
-    IntOpenHashSet ordinals = new IntOpenHashSet(leafPartitions.size());
-    for (PartitionId partition : leafPartitions) {
-      if (partitions.test(partition)) {
-        ordinals.add(partition.toOrdinal());
+    float density = GROWING_LEAF_DENSITY;
+    // The partitions of a growing leaf change too often for a filter to remember them.
+    if (!leaf.isGrowing()) {
+      PartitionFilter.Selection selection =
+          PartitionFilter.from(partitions).selectPartitions(leaf.getPartitions());
+      if (selection.included().isEmpty() || selection.excluded().isEmpty()) {
+        return selection.included().isEmpty() ? NONE : ALL;
       }
-    }
-    if (ordinals.isEmpty() || ordinals.size() == leafPartitions.size()) {
-      return ordinals.isEmpty() ? NONE : ALL;
+      density = (float) selection.included().size() / leaf.getPartitions().size();
     }
     return ProbeMatcher.fromPredicate(
-        document -> ordinals.contains(leaf.getPartitionOrdinal(document)),
-        (float) ordinals.size() / leafPartitions.size(),
+        document -> partitions.test(PartitionId.fromOrdinal(leaf.getPartitionOrdinal(document))),
+        density,
         2 * ColumnMatcher.PROBE_NANOS);
   }
 

@@ -22,7 +22,16 @@ public final class WorkloadDetector {
 
   private static final int MIN_BATCH_PARTITION_COUNT = 16;
 
+  /** A move that takes longer may be waiting for the disk space that a merge frees. */
+  private static final long MAX_MOVE_WAIT_NANOS = TimeUnit.MINUTES.toNanos(3);
+
   private @Nullable Sample previous;
+  private boolean hasOutgoingPartitions;
+  private boolean hasHiddenPartitions;
+
+  /** How much longer the two conditions above delay merges. Each import or drop renews it. */
+  private long remainingMoveWaitNanos = MAX_MOVE_WAIT_NANOS;
+
   private @Nullable Future<?> lastExport;
   private long remainingLoadingNanos;
   private long remainingExportingNanos;
@@ -36,10 +45,32 @@ public final class WorkloadDetector {
   }
 
   Workload getWorkload() {
-    if (remainingExportingNanos > 0 || (lastExport != null && !lastExport.isDone())) {
+    boolean waitsForMoves = remainingMoveWaitNanos > 0;
+    if (remainingExportingNanos > 0
+        || (lastExport != null && !lastExport.isDone())
+        || (waitsForMoves && hasOutgoingPartitions)) {
       return Workload.EXPORTING;
     }
-    return remainingLoadingNanos > 0 ? Workload.LOADING : Workload.SERVING;
+    return remainingLoadingNanos > 0 || (waitsForMoves && hasHiddenPartitions)
+        ? Workload.LOADING
+        : Workload.SERVING;
+  }
+
+  /** Records whether a move will drop partitions, whose documents a merge would write in vain. */
+  public void setHasOutgoingPartitions(boolean hasOutgoingPartitions) {
+    this.hasOutgoingPartitions = hasOutgoingPartitions;
+  }
+
+  /**
+   * Records whether reads exclude some partitions. After a merge they would filter each document,
+   * and the caches that a warm-up has filled would be gone.
+   */
+  public void setHasHiddenPartitions(boolean hasHiddenPartitions) {
+    if (this.hasHiddenPartitions && !hasHiddenPartitions) {
+      // The searches after a cutover need the cores first.
+      remainingLoadingNanos = Math.max(remainingLoadingNanos, LOADING_TIMEOUT_NANOS);
+    }
+    this.hasHiddenPartitions = hasHiddenPartitions;
   }
 
   /**
@@ -67,11 +98,13 @@ public final class WorkloadDetector {
   /** Records that {@code partitionCount} partitions were dropped together. */
   public void recordDrop(int partitionCount) {
     remainingExportingNanos = getMoveTimeoutNanos(partitionCount);
+    remainingMoveWaitNanos = MAX_MOVE_WAIT_NANOS;
   }
 
   /** Records that {@code partitionCount} partitions were attached together. */
   public void recordImport(int partitionCount) {
     remainingLoadingNanos = Math.max(remainingLoadingNanos, getMoveTimeoutNanos(partitionCount));
+    remainingMoveWaitNanos = MAX_MOVE_WAIT_NANOS;
   }
 
   /** More moves usually follow a single one, at the pace of their exports. A batch has them all. */
@@ -88,6 +121,10 @@ public final class WorkloadDetector {
         return;
       }
       remainingExportingNanos = Math.max(0, remainingExportingNanos - elapsedNanos);
+      remainingMoveWaitNanos =
+          hasOutgoingPartitions || hasHiddenPartitions
+              ? remainingMoveWaitNanos - elapsedNanos
+              : MAX_MOVE_WAIT_NANOS;
       double seconds = (double) elapsedNanos / TimeUnit.SECONDS.toNanos(1);
       boolean isGrowing =
           (double) (liveCount - previous.liveCount) > seconds * MIN_LOADING_GROWTH_PER_SECOND

@@ -9,21 +9,24 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * The partitions of a leaf in order. They change with most snapshots of a growing leaf, and few
- * reads need them, so the set is built at its first use. Immutable.
+ * The partitions of a leaf or a shard, in order. They change with most snapshots of a growing leaf,
+ * and few reads need them, so the set is built at its first use. Immutable.
  */
 final class LazyPartitionSet extends ForwardingSet<PartitionId> {
   private final Supplier<Set<PartitionId>> partitions;
 
   /** The first {@code count} of {@code ordinals} must never change. */
   LazyPartitionSet(int[] ordinals, int count) {
-    partitions =
-        Suppliers.memoize(
-            () ->
-                Arrays.stream(ordinals, 0, count)
-                    .sorted()
-                    .mapToObj(PartitionId::fromOrdinal)
-                    .collect(ImmutableSet.toImmutableSet()));
+    this(
+        () ->
+            Arrays.stream(ordinals, 0, count)
+                .sorted()
+                .mapToObj(PartitionId::fromOrdinal)
+                .collect(ImmutableSet.toImmutableSet()));
+  }
+
+  LazyPartitionSet(Supplier<Set<PartitionId>> builder) {
+    partitions = Suppliers.memoize(builder::get);
   }
 
   @Override

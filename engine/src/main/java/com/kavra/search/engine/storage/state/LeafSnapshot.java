@@ -57,7 +57,7 @@ public final class LeafSnapshot implements EngineSnapshot {
             context.liveCounts(),
             context.liveCounts().publishVersion(),
             mapping.getLevels(),
-            fieldTotals.partitionTotals(),
+            fieldTotals.getPartitions(),
             views.isEmpty()
                 ? Set.of()
                 : views.getFirst().getOmittedFields().idsByFieldOrdinal().keySet());
@@ -208,7 +208,7 @@ public final class LeafSnapshot implements EngineSnapshot {
     FieldMapping field = mapping.findField(fieldName);
     return field == null
         ? new FieldStatistics(0, 0)
-        : fieldTotals.shardTotals().get(field.ordinal());
+        : fieldTotals.getShardTotals().get(field.ordinal());
   }
 
   @Override

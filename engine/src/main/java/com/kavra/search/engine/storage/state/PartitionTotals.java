@@ -32,9 +32,10 @@ public final class PartitionTotals {
   private final FieldTotals shardTotals = new FieldTotals();
   private final TokenPipeline tokenPipeline;
   private IntSet changedOrdinals = new IntOpenHashSet();
-  private PartitionMap<FieldTotals> publishedPartitionTotals = PartitionMap.getEmpty();
+
   private long publishedBytes;
-  private @Nullable PublishedTotals publishedTotals;
+  private PublishedTotals publishedTotals =
+      new PublishedTotals(new FieldTotals(), PartitionMap.getEmpty());
   private OmittedFields omittedFields = OmittedFields.NONE;
   private Mapping mapping = Mapping.EMPTY;
 
@@ -76,7 +77,6 @@ public final class PartitionTotals {
     if (!counters.getOmittedFields().isEmpty()) {
       collectOmittedFields();
     }
-    publishedTotals = null;
   }
 
   public void remove(int partitionOrdinal) {
@@ -88,7 +88,6 @@ public final class PartitionTotals {
       if (!counters.getOmittedFields().isEmpty()) {
         collectOmittedFields();
       }
-      publishedTotals = null;
     }
   }
 
@@ -99,7 +98,6 @@ public final class PartitionTotals {
     tokenPipeline.runAfterTokens(
         () -> addTokenCounts(content, document, sign, counters.getFieldTotals()));
     changedOrdinals.add(counters.getPartitionOrdinal());
-    publishedTotals = null;
   }
 
   private void addTokenCounts(LeafContent content, int document, int sign, FieldTotals totals) {
@@ -181,22 +179,28 @@ public final class PartitionTotals {
 
   /** Returns a copy of the shard's totals that is never modified. No task may be pending. */
   public PublishedTotals publishShardTotals() {
-    if (publishedTotals == null) {
+    if (!changedOrdinals.isEmpty()) {
+      PartitionMap<FieldTotals> previousTotals = publishedTotals.getPartitionTotals();
+      boolean hasSamePartitions = true;
       Map<PartitionId, @Nullable FieldTotals> changes = new HashMap<>();
       for (int ordinal : changedOrdinals) {
         PartitionId partition = PartitionId.fromOrdinal(ordinal);
         PartitionCounters counters = find(ordinal);
-        FieldTotals previous = publishedPartitionTotals.findValue(partition);
+        FieldTotals previous = previousTotals.findValue(partition);
         FieldTotals current = counters == null ? null : counters.getFieldTotals().copy();
         publishedBytes +=
             (current == null ? 0 : current.getMemoryBytes())
                 - (previous == null ? 0 : previous.getMemoryBytes());
         changes.put(partition, current);
+        hasSamePartitions &= (previous == null) == (current == null);
       }
       // A cleared set would keep the table of its largest size, which each iteration scans.
       changedOrdinals = new IntOpenHashSet();
-      publishedPartitionTotals = publishedPartitionTotals.withValues(changes);
-      publishedTotals = new PublishedTotals(shardTotals.copy(), publishedPartitionTotals);
+      PartitionMap<FieldTotals> totals = previousTotals.withValues(changes);
+      publishedTotals =
+          hasSamePartitions
+              ? publishedTotals.withTotals(shardTotals.copy(), totals)
+              : new PublishedTotals(shardTotals.copy(), totals);
     }
     return publishedTotals;
   }
