@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /**
  * Gathers the concurrent reads of each index into {@link Frame}s. Thread-safe.
@@ -40,8 +41,8 @@ public final class FrameBatcher<Q, R> {
    */
   private static final long SHARED_TICK_NANOS_PER_SHARD = 1_250_000;
 
-  /** A follow-up waits this much longer than a tick for the next frame, whose timer may be late. */
-  private static final long TICK_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
+  /** A frame leaves this share of a tick early if it can carry the follow-ups of an earlier one. */
+  private static final int EARLY_TICK_DIVISOR = 3;
 
   /** The tick while rounds are fast, unless the index has more than 26 shards. */
   private static final long USUAL_TICK_NANOS = Duration.ofMillis(8).toNanos();
@@ -113,12 +114,6 @@ public final class FrameBatcher<Q, R> {
     return Math.min(maxDelay.toNanos(), MIN_TICK_NANOS_PER_SHARD * shardCount);
   }
 
-  /** Returns the time after a frame of {@code indexId} by which a busy index has sent the next. */
-  public long computeFrameIntervalNanos(IndexId indexId) {
-    IndexQueue queue = queues.get(indexId);
-    return queue == null ? 0 : queue.lastTickNanos + TICK_MARGIN_NANOS;
-  }
-
   /** Forgets the indices that have been deleted. */
   public void retainIndices(ClusterMap map) {
     queues.keySet().removeIf(indexId -> map.findIndex(indexId) == null);
@@ -167,8 +162,6 @@ public final class FrameBatcher<Q, R> {
     /** The tick that the settings of {@link #plan} prescribe, or 0. */
     @GuardedBy("this")
     private long fixedTickNanos;
-
-    private volatile long lastTickNanos;
 
     @SuppressWarnings({"NullAway.Init"}) // The plan is set with the first member.
     IndexQueue() {}
@@ -235,7 +228,7 @@ public final class FrameBatcher<Q, R> {
               tickNanos);
     }
 
-    private void recordBatchEnd(long endedNumber, long sendNanos) {
+    private void recordBatchEnd(long endedNumber, long sendNanos, boolean hasFollowUps) {
       long nowNanos = executor.getMonotonicNanos();
       Runnable action;
       synchronized (this) {
@@ -247,15 +240,20 @@ public final class FrameBatcher<Q, R> {
                     (roundNanos + stepNanos) / TICKS_PER_SLOW_ROUND,
                     USUAL_TICK_NANOS,
                     Math.max(USUAL_TICK_NANOS, maxDelay.toNanos()));
-        if (endedNumber != batchNumber - 1) {
-          return;
-        }
+        boolean isLast = endedNumber == batchNumber - 1;
         if (members.isEmpty()) {
-          isLastInFlight = false;
+          isLastInFlight &= !isLast;
           return;
         }
-        long remainingNanos = lastSendNanos + computeShortestTickNanos(nowNanos) - nowNanos;
-        action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
+        long tickNanos = isLast ? computeShortestTickNanos(nowNanos) : computeTickNanos(nowNanos);
+        long remainingNanos = lastSendNanos + tickNanos - nowNanos;
+        if (hasFollowUps && remainingNanos <= tickNanos / EARLY_TICK_DIVISOR) {
+          action = sealBatch(nowNanos);
+        } else if (isLast) {
+          action = remainingNanos > 0 ? createTimer(remainingNanos) : sealBatch(nowNanos);
+        } else {
+          return;
+        }
       }
       action.run();
     }
@@ -288,11 +286,20 @@ public final class FrameBatcher<Q, R> {
       long sealedNumber = batchNumber++;
       members = new ArrayList<>();
       lastSendNanos = nowNanos;
-      lastTickNanos = computeTickNanos(nowNanos);
+
       isLastInFlight = true;
-      Runnable endListener = () -> recordBatchEnd(sealedNumber, nowNanos);
+      IntConsumer endListener =
+          followUpCount -> {
+            recordBatchEnd(
+                sealedNumber,
+                nowNanos,
+                /* hasFollowUps= */ followUpCount >= batchPlan.routes().size());
+            if (followUpCount > 0) {
+              dispatcher.getCoalescer().flushDueWithin(ReadScope.MAX_FOLLOW_UP_HOLD_NANOS);
+            }
+          };
       return batch.size() == 1 && !forcesFrames
-          ? () -> batch.getFirst().readAlone(endListener)
+          ? () -> batch.getFirst().readAlone(() -> endListener.accept(0))
           : () -> new FrameRead<>(dispatcher, type, batchPlan, batch, endListener).start();
     }
   }

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.scheduler.SearchClass;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +29,17 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
   /** The members report their own timeouts, so the frame outlives the last of them. */
   private static final Duration TIMEOUT_MARGIN = Duration.ofMillis(200);
 
+  /** Merging this many replies takes about a millisecond, for which no I/O thread should stop. */
+  private static final int ITEM_REPLIES_PER_TASK = 384;
+
   private final ReadDispatcher dispatcher;
   private final MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type;
   private final ReadPlan plan;
   private final List<FrameMember<Q, R, ?>> members;
-  private final Runnable roundEndListener;
+
+  /** Gets the number of follow-ups that the members have begun, and that are held until it runs. */
+  private final IntConsumer roundEndListener;
+
   private final CompletableFuture<Boolean> lifetime = new CompletableFuture<>();
   private final AtomicInteger openShareCount;
   private final List<Share> shares = new ArrayList<>();
@@ -49,7 +57,7 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
       MessageType<ReadRequest<Frame<Q>>, ReadResponse<List<ItemOutcome<R>>>> type,
       ReadPlan plan,
       List<FrameMember<Q, R, ?>> members,
-      Runnable roundEndListener) {
+      IntConsumer roundEndListener) {
     this.dispatcher = dispatcher;
     this.type = type;
     this.plan = plan;
@@ -88,6 +96,7 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
       member.getScope().attachShare(share);
     }
     scope.inheritCredit(members.getFirst().getScope());
+    scope.coalesceReleases();
     if (!lifetime.isDone()) {
       var _ =
           scope
@@ -117,30 +126,20 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
     if (replies != null) {
       dispatcher.recordRound(plan.index().id(), replies);
     }
-    roundEndListener.run();
-    BitSet exemptItems = failure == null ? new BitSet(0) : findExemptItems(failure);
-    for (Share share : shares) {
-      FrameMember<Q, R, ?> member = members.get(share.itemIndex);
-      member
-          .getScope()
-          .execute(
-              () -> {
-                if (member.getScope().isClosed()) {
-                  share.cancelItem();
-                  return;
-                }
-                share.isDelivered = true;
-                if (exemptItems.get(share.itemIndex)) {
-                  member.readAlone(() -> {});
-                  return;
-                }
-                member.getScope().inheritOutcome(share.frameScope);
-                if (replies != null) {
-                  member.continueRead(selectItem(replies, share.itemIndex), sendNanos);
-                } else if (failure != null) {
-                  member.failRead(KavraException.unwrap(failure));
-                }
-              });
+    Delivery delivery = new Delivery(replies, failure);
+    int taskCount =
+        replies == null
+            ? 0
+            : Math.min(
+                dispatcher.getScheduler().getWorkerCount(),
+                members.size() * replies.size() / ITEM_REPLIES_PER_TASK);
+    if (taskCount == 0) {
+      delivery.run();
+    }
+    for (int i = 0; i < taskCount; i++) {
+      dispatcher
+          .getScheduler()
+          .submit(new DeliveryTask(delivery), SearchClass.SIMPLE, /* affinityKey= */ i);
     }
   }
 
@@ -181,6 +180,61 @@ final class FrameRead<Q, R> implements ReadDispatcher.Read<Boolean> {
       dispatcher.getFamiliarShapes().addShape(plan.index().id(), itemShapes[itemIndex]);
     }
     return selected;
+  }
+
+  /** Continues each member with the outcome of the fan-out. Several threads may run it at once. */
+  private final class Delivery implements Runnable {
+    private final @Nullable List<NodeReply<List<ItemOutcome<R>>>> replies;
+    private final @Nullable Throwable failure;
+    private final BitSet exemptItems;
+    private final AtomicInteger startedCount = new AtomicInteger();
+    private final AtomicInteger endedCount = new AtomicInteger();
+    private final AtomicInteger followUpCount = new AtomicInteger();
+
+    Delivery(@Nullable List<NodeReply<List<ItemOutcome<R>>>> replies, @Nullable Throwable failure) {
+      this.replies = replies;
+      this.failure = failure;
+      exemptItems = failure == null ? new BitSet(0) : findExemptItems(failure);
+    }
+
+    @Override
+    public void run() {
+      for (int i = startedCount.getAndIncrement();
+          i < shares.size();
+          i = startedCount.getAndIncrement()) {
+        Share share = shares.get(i);
+        ReadScope scope = members.get(i).getScope();
+        scope.execute(
+            () -> {
+              try {
+                followUpCount.addAndGet(scope.holdFollowUps(() -> continueMember(share)));
+              } finally {
+                if (endedCount.incrementAndGet() == shares.size()) {
+                  roundEndListener.accept(followUpCount.get());
+                }
+              }
+            });
+      }
+    }
+
+    private void continueMember(Share share) {
+      FrameMember<Q, R, ?> member = members.get(share.itemIndex);
+      if (member.getScope().isClosed()) {
+        share.cancelItem();
+        return;
+      }
+      share.isDelivered = true;
+      if (exemptItems.get(share.itemIndex)) {
+        member.readAlone(() -> {});
+        return;
+      }
+      member.getScope().inheritOutcome(share.frameScope);
+      if (replies != null) {
+        member.continueRead(selectItem(replies, share.itemIndex), sendNanos);
+      } else if (failure != null) {
+        member.failRead(KavraException.unwrap(failure));
+      }
+    }
   }
 
   /** One member's hold on the frame. */

@@ -37,6 +37,11 @@ final class MessageCoalescer {
     Outbox(long nowNanos) {
       lastSendNanos = nowNanos;
     }
+
+    /** Returns when the last message to the peer was sent. */
+    long getLastSendNanos() {
+      return lastSendNanos;
+    }
   }
 
   MessageCoalescer(SerialExecutor executor) {
@@ -44,11 +49,9 @@ final class MessageCoalescer {
   }
 
   /**
-   * Runs {@code send} with the next {@link #flushOutbox}, and at the latest {@code intervalNanos}
-   * after the previous one.
+   * Runs {@code send} with the next {@link #flushOutbox}, and at the latest at {@code dueNanos}.
    */
-  void addSend(Outbox outbox, long intervalNanos, Runnable send, long nowNanos) {
-    long dueNanos = outbox.lastSendNanos + intervalNanos;
+  void addSend(Outbox outbox, long dueNanos, Runnable send, long nowNanos) {
     if (nowNanos - dueNanos >= 0) {
       flushOutbox(outbox, nowNanos);
       send.run();
@@ -76,6 +79,29 @@ final class MessageCoalescer {
     }
   }
 
+  /** Sends the messages to each peer that has one which is due within {@code delayNanos}. */
+  void flushDueWithin(long delayNanos) {
+    long nowNanos = executor.getMonotonicNanos();
+    List<Outbox> dueOutboxes = new ArrayList<>();
+    synchronized (this) {
+      long minDelayNanos = Long.MAX_VALUE;
+      for (Outbox outbox : watchedOutboxes) {
+        long remainingNanos = outbox.dueNanos - nowNanos;
+        outbox.isWatched = outbox.hasSends && remainingNanos > delayNanos;
+        if (outbox.isWatched) {
+          minDelayNanos = Math.min(minDelayNanos, remainingNanos);
+        } else if (outbox.hasSends) {
+          dueOutboxes.add(outbox);
+        }
+      }
+      watchedOutboxes.removeIf(outbox -> !outbox.isWatched);
+      if (!watchedOutboxes.isEmpty()) {
+        scheduleTimer(nowNanos + minDelayNanos, nowNanos);
+      }
+    }
+    dueOutboxes.forEach(outbox -> flushOutbox(outbox, nowNanos));
+  }
+
   private synchronized List<Runnable> takeSends(Outbox outbox) {
     List<Runnable> sends = outbox.sends;
     outbox.sends = new ArrayList<>();
@@ -89,33 +115,17 @@ final class MessageCoalescer {
       hasTimer = true;
       timerNanos = dueNanos;
       executor.schedule(
-          Duration.ofNanos(Math.max(0, dueNanos - nowNanos)), () -> flushDueOutboxes(dueNanos));
+          Duration.ofNanos(Math.max(0, dueNanos - nowNanos)), () -> runTimer(dueNanos));
     }
   }
 
-  private void flushDueOutboxes(long scheduledNanos) {
-    long nowNanos = executor.getMonotonicNanos();
-    List<Outbox> dueOutboxes = new ArrayList<>();
+  private void runTimer(long scheduledNanos) {
     synchronized (this) {
       if (!hasTimer || timerNanos != scheduledNanos) {
         return; // An earlier timer has replaced this one.
       }
       hasTimer = false;
-      long minDelayNanos = Long.MAX_VALUE;
-      for (Outbox outbox : watchedOutboxes) {
-        long delayNanos = outbox.dueNanos - nowNanos;
-        outbox.isWatched = outbox.hasSends && delayNanos > TIMER_RESOLUTION_NANOS;
-        if (outbox.isWatched) {
-          minDelayNanos = Math.min(minDelayNanos, delayNanos);
-        } else if (outbox.hasSends) {
-          dueOutboxes.add(outbox);
-        }
-      }
-      watchedOutboxes.removeIf(outbox -> !outbox.isWatched);
-      if (!watchedOutboxes.isEmpty()) {
-        scheduleTimer(nowNanos + minDelayNanos, nowNanos);
-      }
     }
-    dueOutboxes.forEach(outbox -> flushOutbox(outbox, nowNanos));
+    flushDueWithin(TIMER_RESOLUTION_NANOS);
   }
 }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import com.kavra.search.cluster.search.protocol.Frame;
 import com.kavra.search.cluster.search.protocol.PreparedRequest;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.protocol.ReadResponse;
@@ -60,6 +59,12 @@ public final class ReadScope implements Executor {
   /** The searches that a node forwards in this time share a packet. */
   private static final long FORWARDING_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** The longest wait of a follow-up for those of the other searches of its frame. */
+  static final long MAX_FOLLOW_UP_HOLD_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** Longer than the time between two frames of a busy index. */
+  private static final long RELEASE_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
+
   private record BarrierStart(FanOut<?, ?> fanOut, long dueNanos) {}
 
   /** The hold of one attempt of a read on the frame that carries it. */
@@ -83,7 +88,7 @@ public final class ReadScope implements Executor {
   private volatile boolean expensive;
   private volatile boolean hasReplicaFailed;
   private volatile boolean hasHedge;
-  private volatile long followUpIntervalNanos;
+  private volatile boolean coalescesReleases;
   private volatile boolean isConfirmingMap;
   private volatile boolean needsPromptRelease;
   private final UnresponsivePeers unresponsivePeers = new UnresponsivePeers();
@@ -97,6 +102,8 @@ public final class ReadScope implements Executor {
 
   private volatile @Nullable SearchRequest singleIndexSearch;
   private @Nullable Thread ownerThread;
+  private boolean holdsFollowUps;
+  private int heldFollowUpCount;
 
   @GuardedBy("this")
   private final List<SubRequest> requests = new ArrayList<>(2);
@@ -226,7 +233,7 @@ public final class ReadScope implements Executor {
   void cancelItem(int itemIndex) {
     for (SubRequest request : copyRequests()) {
       if (!request.hasEnded()) {
-        sendRelease(request.createItemReference(itemIndex));
+        sendDelayableRelease(request.createItemReference(itemIndex));
       }
     }
   }
@@ -316,18 +323,34 @@ public final class ReadScope implements Executor {
         addRequest(
             pinning.getPeer(), pinning.getRequestId(), /* isFollowUp= */ true, stallListener);
     CompletableFuture<R> response = new CompletableFuture<>();
-    // Only the replicas that a frame has reached get the next frame too.
-    boolean isFrameItem = Frame.computeItemIndex(pinning.getRequestId()) >= 0;
-    sendCoalesced(request, type, message, isFrameItem ? followUpIntervalNanos : 0, response);
+    heldFollowUpCount++;
+    sendCoalesced(
+        request,
+        type,
+        message,
+        request.getStartNanos() + (holdsFollowUps ? MAX_FOLLOW_UP_HOLD_NANOS : 0),
+        response);
     return response;
   }
 
   /**
-   * Lets each follow-up of a frame's item wait for the next frame to its node, and for at most
-   * {@code intervalNanos} after the previous one.
+   * Runs {@code step}, and returns the number of follow-ups that it has begun. They stay in the
+   * {@link MessageCoalescer} for those of other reads. Must be called from a task.
    */
-  public void coalesceFollowUps(long intervalNanos) {
-    followUpIntervalNanos = intervalNanos;
+  int holdFollowUps(Runnable step) {
+    holdsFollowUps = true;
+    heldFollowUpCount = 0;
+    try {
+      step.run();
+    } finally {
+      holdsFollowUps = false;
+    }
+    return heldFollowUpCount;
+  }
+
+  /** Lets the releases of this frame's snapshots and items share the packets of the next frame. */
+  void coalesceReleases() {
+    coalescesReleases = true;
   }
 
   /** Creates the message of {@link #forwardRead}. */
@@ -364,7 +387,12 @@ public final class ReadScope implements Executor {
             });
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, getRemainingNanos(nowNanos)));
     Q message = messageFactory.createMessage(request.getRequestId(), timeoutMillis);
-    sendCoalesced(request, type, message, FORWARDING_INTERVAL_NANOS, response);
+    sendCoalesced(
+        request,
+        type,
+        message,
+        peer.outbox.getLastSendNanos() + FORWARDING_INTERVAL_NANOS,
+        response);
     return response;
   }
 
@@ -373,7 +401,7 @@ public final class ReadScope implements Executor {
       SubRequest request,
       MessageType<Q, R> type,
       Q message,
-      long intervalNanos,
+      long dueNanos,
       CompletableFuture<R> response) {
     BiConsumer<@Nullable R, @Nullable Throwable> handler =
         (value, failure) -> {
@@ -389,7 +417,9 @@ public final class ReadScope implements Executor {
         .getCoalescer()
         .addSend(
             request.getPeer().outbox,
-            dispatcher.getSelector().isLocal(request.getPeer()) ? 0 : intervalNanos,
+            dispatcher.getSelector().isLocal(request.getPeer())
+                ? request.getStartNanos()
+                : dueNanos,
             () -> {
               request.setHeld(false);
               if (request.isInFlight()) {
@@ -646,6 +676,8 @@ public final class ReadScope implements Executor {
         && !needsPromptRelease
         && !dispatcher.getSelector().isLocal(request.getPeer())) {
       request.getPeer().deferRelease(request.getRequestId());
+    } else if (previousState == SubRequest.State.PINNED) {
+      sendDelayableRelease(request);
     } else {
       sendRelease(request);
     }
@@ -680,6 +712,21 @@ public final class ReadScope implements Executor {
       }
     }
     return inFlight;
+  }
+
+  private void sendDelayableRelease(SubRequest request) {
+    PeerState peer = request.getPeer();
+    if (!coalescesReleases || dispatcher.getSelector().isLocal(peer)) {
+      sendRelease(request);
+      return;
+    }
+    dispatcher
+        .getCoalescer()
+        .addSend(
+            peer.outbox,
+            peer.outbox.getLastSendNanos() + RELEASE_INTERVAL_NANOS,
+            () -> sendRelease(request),
+            dispatcher.getNowNanos());
   }
 
   private void sendRelease(SubRequest request) {

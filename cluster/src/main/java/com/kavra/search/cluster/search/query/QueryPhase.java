@@ -180,8 +180,7 @@ final class QueryPhase {
 
   /**
    * Counts this query, and returns whether this node coordinates so many that the replies must not
-   * carry candidates. The fetches then share the packets of the next frame. See
-   * journal/forwarding.md.
+   * carry candidates. The fetches of a frame then share their packets. See journal/forwarding.md.
    */
   private boolean recordFramedQuery() {
     IndexMetadata index = indices.getFirst().plan().index();
@@ -189,17 +188,11 @@ final class QueryPhase {
     IndexForwarding forwarding = service.getForwarder().getForwarding(index.id());
     long nowNanos = service.getEnvironment().executor().getMonotonicNanos();
     forwarding.recordCoordinatedSearch(nowNanos);
-    boolean isPrefetchTooLarge =
-        shardCount > 1
-            && forwarding.exceedsPrefetchLimit(
-                index,
-                countUnneededCandidates()
-                    * service.getDocumentSizes().estimateTypicalBytes(index.id()),
-                nowNanos);
-    if (isPrefetchTooLarge) {
-      context.scope().coalesceFollowUps(service.getBatcher().computeFrameIntervalNanos(index.id()));
-    }
-    return isPrefetchTooLarge;
+    return shardCount > 1
+        && forwarding.exceedsPrefetchLimit(
+            index,
+            countUnneededCandidates() * service.getDocumentSizes().estimateTypicalBytes(index.id()),
+            nowNanos);
   }
 
   /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */

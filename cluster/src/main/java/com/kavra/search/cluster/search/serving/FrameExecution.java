@@ -131,6 +131,10 @@ final class FrameExecution<Q, R> implements ReadHandler<Frame<Q>, List<ItemOutco
         .anyMatch(i -> itemReads.get(i).hasLongTask() && findOutcome(i) == null);
   }
 
+  synchronized int getEndedCount() {
+    return outcomes.size() - runningCount;
+  }
+
   synchronized long getBarrierNanos() {
     return frameRead == null ? 0 : frameRead.getBarrierNanos();
   }

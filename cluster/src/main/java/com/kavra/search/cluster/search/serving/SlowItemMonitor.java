@@ -25,6 +25,9 @@ final class SlowItemMonitor {
    */
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(16).toNanos();
 
+  /** This many waiting results outweigh the follow-up of a slow item sooner. */
+  private static final int MIN_LARGE_ITEM_COUNT = 16;
+
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(3);
 
   private final SerialExecutor executor;
@@ -54,8 +57,10 @@ final class SlowItemMonitor {
       // A frame is checked from its second tick on, so that a pause of the process defers nothing.
       for (FrameExecution<?, ?> frame : frames) {
         long waitNanos = nowNanos - frame.getLastProgressNanos();
-        if (waitNanos >= MAX_WAIT_NANOS
-            || (waitNanos >= Math.max(MAX_WAIT_FOR_LONG_ITEM_NANOS, frame.getBarrierNanos())
+        boolean isLarge = frame.getEndedCount() >= MIN_LARGE_ITEM_COUNT;
+        if (waitNanos >= (isLarge ? MAX_WAIT_NANOS / 2 : MAX_WAIT_NANOS)
+            || (waitNanos
+                    >= Math.max(MAX_WAIT_FOR_LONG_ITEM_NANOS, isLarge ? 0 : frame.getBarrierNanos())
                 && frame.waitsForLongItem())) {
           frame.sendReply();
         }

@@ -274,7 +274,7 @@ final class ForwardingTest {
   }
 
   @Test
-  void busyCoordinatorReadsOnlyThePageAndSendsItsFetchesWithFrames() {
+  void busyCoordinatorReadsOnlyThePageAndSendsItsFetchesTogether() {
     cluster.changeSettings(
         "{\"search.max_prefetch_mb_per_second\":0,\"search.frame_interval_millis\":5}");
     searcher.isCached = _ -> false;
@@ -301,8 +301,9 @@ final class ForwardingTest {
     searches.forEach(search -> assertPage(cluster.simulator.waitFor(search)));
     assertThat(searcher.diskReadCount).isEqualTo(searches.size() * PAGE_SIZE);
     assertThat(fetchSends).hasSizeGreaterThanOrEqualTo(searches.size());
-    assertThat(Sets.difference(Set.copyOf(fetchSends), frameSends).size())
-        .isLessThan(fetchSends.size() / 8);
+    assertThat(Set.copyOf(fetchSends).size())
+        .isLessThanOrEqualTo(frameSends.size() + searches.size() / 20);
+    assertThat(Sets.intersection(Set.copyOf(fetchSends), frameSends)).isNotEmpty();
   }
 
   private void assertNothingIsForwarded() {
