@@ -361,11 +361,16 @@ public final class ReadScope implements Executor {
 
   /**
    * Sends this whole read to {@code nodeId}, which must answer probes and releases for it. The
-   * future fails with a 503 if that node stops responding. It also does, within a budget, if that
-   * node reports that the read makes no progress. Must be called from a task.
+   * future fails with a 503 if that node stops responding. Must be called from a task.
+   *
+   * @param failsWithoutProgress whether it also fails, within a budget, if that node reports that
+   *     the read waits for a third one
    */
   public <Q, R> CompletableFuture<R> forwardRead(
-      NodeId nodeId, MessageType<Q, R> type, ForwardedMessageFactory<Q> messageFactory) {
+      NodeId nodeId,
+      MessageType<Q, R> type,
+      ForwardedMessageFactory<Q> messageFactory,
+      boolean failsWithoutProgress) {
     long nowNanos = dispatcher.getNowNanos();
     PeerState peer = dispatcher.getSelector().getPeer(nodeId, nowNanos);
     RepeatBudget budget = dispatcher.getForwardingRepeatBudget();
@@ -378,7 +383,8 @@ public final class ReadScope implements Executor {
             dispatcher.createRequestId(),
             /* isFollowUp= */ false,
             () -> {
-              if (!response.isDone() && (peer.isSuspected() || budget.tryAcquire())) {
+              if (!response.isDone()
+                  && (peer.isSuspected() || (failsWithoutProgress && budget.tryAcquire()))) {
                 releaseAllRequests();
                 response.completeExceptionally(
                     ErrorType.UNAVAILABLE.createException(

@@ -19,7 +19,7 @@ final class CoordinatorPair {
 
   private static final double RETURN_LOG_RATIO = 0.1;
 
-  private static final long FAILURE_AVOIDANCE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILURE_AVOIDANCE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final List<Coordinator> coordinators;
   private final long[] retryNanos;
@@ -74,10 +74,12 @@ final class CoordinatorPair {
     }
   }
 
+  /** Avoids only one of the two, since failures of both are probably those of a shard. */
   void recordFailure(Coordinator coordinator, long nowNanos) {
     int index = coordinators.indexOf(coordinator);
     if (index >= 0) {
       retryNanos[index] = nowNanos + FAILURE_AVOIDANCE_NANOS;
+      retryNanos[1 - index] = nowNanos;
     }
   }
 }

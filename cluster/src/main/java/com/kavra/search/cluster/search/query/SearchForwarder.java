@@ -6,7 +6,6 @@ import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
-import com.kavra.search.cluster.search.fanout.ReadScope;
 import com.kavra.search.cluster.search.forwarding.Coordinator;
 import com.kavra.search.cluster.search.forwarding.IndexForwarding;
 import com.kavra.search.model.ErrorType;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Passes searches of this node's clients to the coordinator that {@link IndexForwarding} selects.
  * That starts each search after it began here, so the answer has the same guarantees. If it fails
- * in any way but a 429, this node coordinates the search itself. Thread-safe.
+ * in any way but a 429, its alternate and then this node coordinate the search. Thread-safe.
  */
 final class SearchForwarder {
   /** The coordinator parses a search on an I/O thread. */
@@ -105,11 +104,43 @@ final class SearchForwarder {
       Coordinator coordinator,
       ReadPlan plan,
       SearchCompiler.IndexSearch search) {
-    ReadScope scope = context.scope();
+    context.trace().enterPhase(SearchTrace.Phase.FORWARDING);
+    return sendSearch(context, coordinator, plan, search, /* isFirstAttempt= */ true)
+        .exceptionallyCompose(
+            failure -> {
+              // One more item in the alternate's frame costs far less than a frame of this node.
+              Coordinator alternate =
+                  isRefusal(failure)
+                      ? null
+                      : selectCoordinator(dispatcher.getMap(), plan, context.getRequest());
+              return alternate == null || alternate.nodeId().equals(coordinator.nodeId())
+                  ? CompletableFuture.failedFuture(failure)
+                  : sendSearch(context, alternate, plan, search, /* isFirstAttempt= */ false);
+            })
+        .handle(
+            (result, failure) -> {
+              if (failure == null && result.isPresent()) {
+                return Optional.of(createResponse(context, plan, search, result.get()));
+              }
+              if (failure != null && isRefusal(failure)) {
+                throw KavraException.from(failure);
+              }
+              dispatcher.getMetrics().returnedSearches().increment();
+              context.trace().enterPhase(SearchTrace.Phase.RESOLVE);
+              return Optional.empty();
+            });
+  }
+
+  private CompletableFuture<Optional<ForwardedResult>> sendSearch(
+      SearchContext context,
+      Coordinator coordinator,
+      ReadPlan plan,
+      SearchCompiler.IndexSearch search,
+      boolean isFirstAttempt) {
     IndexForwarding forwarding = getForwarding(plan.index().id());
     long startNanos = getNowNanos();
-    context.trace().enterPhase(SearchTrace.Phase.FORWARDING);
-    return scope
+    return context
+        .scope()
         .forwardRead(
             coordinator.nodeId(),
             QueryMessages.FORWARD,
@@ -123,26 +154,30 @@ final class SearchForwarder {
                     context.nowMillis(),
                     timeoutMillis,
                     coordinator.rank(),
-                    coordinator.count()))
-        .handle(
+                    coordinator.count()),
+            // If two coordinators wait for a shard, this node would too.
+            /* failsWithoutProgress= */ isFirstAttempt)
+        .whenComplete(
             (result, failure) -> {
               long nowNanos = getNowNanos();
-              if (failure == null && result.isPresent()) {
-                forwarding.recordAnswer(
-                    coordinator, nowNanos - startNanos, result.get().coordinatedRate(), nowNanos);
-                return Optional.of(createResponse(context, plan, search, result.get()));
-              }
-              if (failure != null && KavraException.from(failure).getType() == ErrorType.BUSY) {
+              if (failure == null) {
+                result.ifPresent(
+                    answer ->
+                        forwarding.recordAnswer(
+                            coordinator,
+                            nowNanos - startNanos,
+                            answer.coordinatedRate(),
+                            nowNanos));
+              } else if (isRefusal(failure)) {
                 forwarding.recordRefusal(nowNanos);
-                throw KavraException.from(failure);
-              }
-              if (failure != null) {
+              } else {
                 forwarding.recordFailure(coordinator, nowNanos);
               }
-              dispatcher.getMetrics().returnedSearches().increment();
-              context.trace().enterPhase(SearchTrace.Phase.RESOLVE);
-              return Optional.empty();
             });
+  }
+
+  private static boolean isRefusal(Throwable failure) {
+    return KavraException.from(failure).getType() == ErrorType.BUSY;
   }
 
   private SearchResponse createResponse(

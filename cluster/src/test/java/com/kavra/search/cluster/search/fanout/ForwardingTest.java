@@ -134,7 +134,7 @@ final class ForwardingTest {
   }
 
   @Test
-  void coordinatorThatCannotReachAShardLeavesTheSearchToItsOrigin() {
+  void coordinatorThatCannotReachAShardLeavesTheSearchToTheAlternate() {
     cluster.nodes.stream()
         .filter(node -> node != origin && node != coordinator)
         .forEach(
@@ -145,7 +145,7 @@ final class ForwardingTest {
 
     assertThat(Duration.ofNanos(cluster.simulator.getNowNanos() - startNanos))
         .isLessThan(Duration.ofMillis(300));
-    assertThat(origin.dispatcher.getMetrics().returnedSearches().sum()).isOne();
+    assertThat(receivers.elementSet()).hasSize(2);
   }
 
   @Test
@@ -180,6 +180,15 @@ final class ForwardingTest {
 
     assertThat(receivers.count(coordinator)).isOne();
     assertThat(coordinator.dispatcher.getMetrics().subRequests().sum()).isLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void originCoordinatesWhileBothCoordinatorsWarmUp() {
+    cluster.nodes.forEach(node -> node.server.setServingShare(0.5));
+
+    runSearches(10);
+
+    assertThat(origin.dispatcher.getMetrics().returnedSearches().sum()).isEqualTo(10);
   }
 
   @Test
