@@ -1,6 +1,6 @@
 # Open work
 
-What is left for release 0.6.0, most urgent first. The README's [known issues](../README.md#known-issues) have the open bugs that have tests.
+What is left for release 0.6.0, most urgent first. The [known issues](../docs/known-issues.md) have the open bugs that have tests.
 
 ## The main job
 
