@@ -28,6 +28,8 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Release 0.5.0 at full size](full-size-of-release-050.md)
 - [40 machines with live counts and frames](forty-machines-with-frames.md)
 - [Full size with frames and the flat executor](full-size-with-frames.md)
+- [The cost of a message on the test network](cost-of-a-message.md)
+- [Growth from 40 to 160 machines](growth-to-160-machines.md)
 - [Power loss on separate machines](power-loss.md)
 - [Bottlenecks that appeared with scale](scale-bottlenecks.md)
 - [What limits the main job over minutes](sustained-rate.md)
