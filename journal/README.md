@@ -3,18 +3,9 @@
 Each entry records a design decision, with the options that failed. Each `bug-*.md` records a bug that lost data, gave a wrong answer or stopped a node.
 [Open work](open-work.md) lists what is not done.
 
-## Details behind the manual
-
-| Subject | Mechanisms, thresholds and runs |
-|---|---|
-| Storage and search | [Storage](details/storage.md); [Segments and merges](details/segments.md); [Heap accounts](details/memory.md); [Query execution on one shard](details/search.md); [Search across shards](details/distributed-search.md); [Thresholds of scheduling and admission](details/admission.md) |
-| Cluster | [Replication and transport](details/replication.md); [Partitions, generations and moves](details/partitions.md); [Controller, placement and membership](details/cluster.md); [Cold, slow and stopping nodes](details/node-health.md); [Cases of a recovery from a lost majority](details/recovery.md); [Snapshot failures and speed](details/snapshots.md); [Jobs](details/jobs.md) |
-| Clients | [Every known difference from OpenSearch 3.5](details/differences.md); [How the importer reads files](details/importer.md) |
-| Tests | [The simulation](details/simulation.md); [The fault test](details/fault-test.md); [Tests of stored formats and upgrades](details/format-tests.md); [Comparisons with OpenSearch](details/compatibility-tests.md) |
-| Measurements | [Benchmark scenarios, variants and checks](details/benchmark.md); [Runs behind the published figures](details/performance-runs.md); [Runs on many nodes](details/capacity-runs.md); [Speed of each feature](details/feature-speed.md) |
-
 ## Benchmarks and capacity
 
+- Figures of earlier releases: [the main job](performance-runs.md), [many nodes](capacity-runs.md), [each feature](feature-speed.md), [snapshots](snapshot-speed.md) and [components](earlier-measurements.md)
 - [The baseline, and the comparison with OpenSearch](baseline.md)
 - [Benchmark design](benchmark-design.md)
 - [Capacity of the first release](capacity-of-first-release.md)

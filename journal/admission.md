@@ -77,7 +77,7 @@ request was still unsent at that deadline; a chunk now covers at least a round t
 
 ## Real processes
 
-Three clusters ran side by side on one 32-core virtual machine, in two rounds with the builds swapped. [The docs](details/performance-runs.md#batch-writes-and-overload) have the command. The peak of 11,000 is from
+Three clusters ran side by side on one 32-core virtual machine, in two rounds with the builds swapped. [The docs](performance-runs.md#batch-writes-and-overload) have the command. The peak of 11,000 is from
 earlier runs of 0.3.0. "Before" has the rules of 0.3.0. All changes were measured together; the first three rows are mostly the pacer's, and the sale has no batch write.
 
 | Phase | Failed searches, %: before | After | Failed writes, %: before | Worst search p99, ms: before | After | Batch items a second: before | After |

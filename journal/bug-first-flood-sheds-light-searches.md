@@ -21,6 +21,6 @@ It queued a surge to 1.5 times the peak, at a p99 of 836 ms. And it refused ligh
 The second version still shed a queue of 13,000 with a wait of 2.5 s. We infer that a collection had raised the estimate over 6 s, which the measured wait must now confirm.
 
 **Cost.** Latency replaces errors: while the compiler works, a search may wait for 6 s in each of its phases. That includes a real overload that builds up too slowly to be a surge.
-One task in 17 has its shape computed. With over 500 reads in flight, a coordinator hedges later. [the docs](details/performance-runs.md#batch-writes-and-overload) has the figures, and the rates that a cold node still cannot queue.
+One task in 17 has its shape computed. With over 500 reads in flight, a coordinator hedges later. [the docs](performance-runs.md#batch-writes-and-overload) has the figures, and the rates that a cold node still cannot queue.
 
 **Tests.** `ShapeMixTest`, `LoadShedderTest.compilationExtendsTheIntervalWithinLimits`, `RequestAdmissionTest.slowEventLoopIsNotOverloadedWhileTheCompilerIsBusy` and `FanOutTest.watchdogVisitsManyReadsLessOften`.

@@ -21,6 +21,6 @@ took, for heartbeats and polling.
 `ParsingCost` predicts slow validation from the mapping, since a poll inside the document parser, which replicas share, could be taken for a malformed value. `LargeFrameExecutor` decodes
 responses over 256 KB and reflective messages over 16 KB. Other requests keep their order, so that the release of a read cannot overtake it.
 
-The cost is a hand-off, and up to 2 ms of repeated work. I/O threads still copy and encrypt the bytes of every message, and do the bounded steps that [the docs](details/admission.md#io-threads) lists.
+The cost is a hand-off, and up to 2 ms of repeated work. I/O threads still copy and encrypt the bytes of every message, and do the bounded steps that [the docs](../docs/internals/admission-thresholds.md#io-threads) lists.
 
 **Tests.** `EventLoopWorkTest`, `InlineCompilationTest`, `SearchPhasesTest`, `NettyTransportTest` and `LargeFrameExecutorTest`.

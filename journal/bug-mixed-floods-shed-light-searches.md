@@ -17,6 +17,6 @@ Frequent words in one template got 1,492 of its 2,000 searches for rare words re
 **Failed attempt.** Refusing all deferred searches while the others queued helped in the simulation. On a node it showed no gain, and refused light searches that had been deferred by mistake.
 
 **Cost.** While tasks queue, each first slice reads its CPU time. An overload of light searches that begins during a flood is shed a second later. Searches of equal shape and estimate remain indistinguishable.
-[the docs](details/performance-runs.md#batch-writes-and-overload) has the figures. A process's first flood needed [further fixes](bug-first-flood-sheds-light-searches.md).
+[the docs](performance-runs.md#batch-writes-and-overload) has the figures. A process's first flood needed [further fixes](bug-first-flood-sheds-light-searches.md).
 
 **Tests.** `ShapeMixTest` and `SearchPhasesTest.costlyValuesOfATemplateHaveTheirOwnShape`.

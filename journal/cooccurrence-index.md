@@ -65,7 +65,7 @@ copied replica have it at once, and the forward index is freed with the merge.
 
 ## Result
 
-[search.md](details/search.md#measuring) has the alternating runs of 43f4280f against 0.3.0 at 150M. The file was added to that shard by calling
+[search.md](../docs/internals/shard-search.md#measuring) has the alternating runs of 43f4280f against 0.3.0 at 150M. The file was added to that shard by calling
 the writer directly, and lay in tmpfs. The third round cost a quarter more than the fourth, so longer runs checked which of them is the steady state.
 Each row is one run, with query µs by round. Fetches took 13 to 19 µs from the third round on.
 

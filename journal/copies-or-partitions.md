@@ -103,7 +103,7 @@ are carried out. Removing the node from the layout's candidates was rejected by 
 
 ## 1,000 nodes
 
-[capacity.md](details/capacity-runs.md#the-control-plane) has the figures. The guess that statistics gossip connects all pairs was wrong: it goes only to the first shard's copies.
+[capacity.md](capacity-runs.md#the-control-plane) has the figures. The guess that statistics gossip connects all pairs was wrong: it goes only to the first shard's copies.
 
 One cost was quadratic on every node. Each join was a map update, and each update copied the table of nodes; applying updates took 1,894 profile samples, and
 the planner 348. The updates of one poll are now applied as one. The mean node's control time during growth to 1,000 fell from 44 ms, with the profiler on, to 23 ms; at 500 it fell from 22 to 19.

@@ -67,7 +67,7 @@ with a new seed, so a text is new only within its pass. Each pair of figures is 
 | | 3 | 2 | 1,109; 7,190 | 15; 34 | 1.6; 5.4 |
 | | 4 | 1 | 1,057; 6,184 | 7; 16 | 0.5; 1.7 |
 
-[The table](details/feature-speed.md) has the unweighted mean of passes 3 and 4. Neither system was fully warm. From 2M to 4M, the geometric mean
+[The table](feature-speed.md) has the unweighted mean of passes 3 and 4. Neither system was fully warm. From 2M to 4M, the geometric mean
 grew 1.16 times for Kavra Search and 1.20 times for OpenSearch.
 
 - Under a ratio of 2 on 2M: numeric range of a week (1.6); date_histogram aggregation, scan (1.7); get (1.5); scripted update (1.8).

@@ -5,7 +5,7 @@ and exports that do not sleep while searches queue.
 
 ## Results
 
-One run of [`kavra bench full-size`](details/benchmark.md#several-generator-processes), from 16 generator processes.
+One run of [`kavra bench full-size`](../docs/reference/benchmark-scenarios.md#several-generator-processes), from 16 generator processes.
 
 | Set-up | |
 |---|---|
@@ -43,7 +43,7 @@ A search took 51 ms of node CPU with its share of the updates. **The goal is 17 
 | 300,000 updates a second | About 60 cores | About 60 cores |
 
 The machines were short of memory, and at this rate their caches stayed almost empty. With warm caches and no disk reads,
-[one shard takes about 290 µs](details/search.md#measuring), which would be 14 ms on 48 shards before any transport.
+[one shard takes about 290 µs](../docs/internals/shard-search.md#measuring), which would be 14 ms on 48 shards before any transport.
 
 ## Rehearsals
 

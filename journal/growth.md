@@ -1,6 +1,6 @@
 # Growing under load
 
-[docs/operations/capacity.md](details/capacity-runs.md#growing-under-load) has the results. Each figure is one run.
+[docs/operations/capacity.md](capacity-runs.md#growing-under-load) has the results. Each figure is one run.
 
 ## 12 to 48 machines, with copies
 

@@ -1,6 +1,6 @@
 # Isolation runs of version 0.1.0
 
-These runs of the [scenarios](details/benchmark.md#isolation-scenarios) are of commit a4a4688 and its predecessors, before
+These runs of the [scenarios](../docs/reference/benchmark-scenarios.md#isolation-scenarios) are of commit a4a4688 and its predecessors, before
 [request budgets](request-budgets.md) and the present [overload control](overload.md).
 
 One node with one shard and **one copy**, on 4 cores of an AMD EPYC virtual machine with 32 GB, and the load generator on

@@ -1,7 +1,7 @@
 # By-query jobs and live reindexing
 
 **Problem.** `_delete_by_query` was a loop in the REST layer that ended with its node. Pipelines also need `_update_by_query` and `_reindex`. A script such as
-`stock++` is not idempotent, so neither the client nor another node can simply repeat such a job. [The internals](details/jobs.md) describe what was built.
+`stock++` is not idempotent, so neither the client nor another node can simply repeat such a job. [The internals](../docs/internals/jobs.md) describe what was built.
 
 ## Exactly once
 

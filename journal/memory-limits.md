@@ -112,7 +112,7 @@ The load did not fill sessions or term statistics, or widen the columns. Those c
 ## One tree of accounts
 
 Widened columns, definitions, term statistics and sessions could not yield, and their limits summed to about the whole of a large heap. Each other holder had its own formula for its part.
-Now `HeapAccounts` lists [every share](details/memory.md), and `HeapAccount` has the one rule.
+Now `HeapAccounts` lists [every share](../docs/internals/memory.md), and `HeapAccount` has the one rule.
 
 | Option | Verdict |
 |---|---|

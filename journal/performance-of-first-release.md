@@ -135,4 +135,4 @@ data hit for 43%. With `-Dkavra.search.cache_bytes=0` a search takes 256 to 292 
 | Disk | A load ends with a merge in flight, which needs space for its output. Postings are stored for speed, at 394 B a listing. |
 
 Other pages measure [expensive searches, a write backlog and overload](../docs/internals/admission.md),
-[moves](details/partitions.md) and [many nodes](capacity-of-first-release.md).
+[moves](../docs/internals/partitions.md) and [many nodes](capacity-of-first-release.md).

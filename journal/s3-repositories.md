@@ -38,6 +38,6 @@ A killed node also leaves multipart uploads, which no object listing shows. The 
 
 ## Speed
 
-[The manual](details/snapshots.md#measured) has the figures, at a load average of 110 on 32 cores. A snapshot to S3 ran at 130 to 186 MB/s, a quarter to a third of the file
+[The manual](snapshot-speed.md#measured) has the figures, at a load average of 110 on 32 cores. A snapshot to S3 ran at 130 to 186 MB/s, a quarter to a third of the file
 repository's speed and over three times the default limit, so it was not profiled. Not measured: HTTPS, a remote service, and many snapshots.
 The parts of one file are sent in sequence, and a listing reads each summary in turn, so both will feel a long round trip.

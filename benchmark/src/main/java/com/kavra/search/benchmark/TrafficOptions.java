@@ -42,7 +42,7 @@ final class TrafficOptions {
       paramLabel = "NAME",
       converter = BenchCommand.ScenarioConverter.class,
       description =
-          "One isolation scenario, or stress scenarios to run in turn; journal/details/benchmark.md lists them. "
+          "One isolation scenario, or stress scenarios to run in turn; docs/reference/benchmark-scenarios.md lists them. "
               + "--rate gives the peak rate, which is otherwise searched for.")
   List<ScenarioKind> scenarios = new ArrayList<>();
 

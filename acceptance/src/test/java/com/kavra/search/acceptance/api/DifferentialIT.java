@@ -29,7 +29,7 @@ class DifferentialIT {
   /** Scores are floats, and the two systems add a query's terms in different orders. */
   private static final double ROUNDING_TOLERANCE = 1e-4;
 
-  /** The features whose scores differ slightly, as journal/details/differences.md explains. */
+  /** The features whose scores differ slightly, as docs/reference/differences.md explains. */
   private static final Map<String, Double> SCORE_TOLERANCES =
       Map.of(
           "match, custom analyzer",
@@ -39,9 +39,7 @@ class DifferentialIT {
           "multi_match, cross_fields",
           0.05);
 
-  /**
-   * The features that are scored by another formula, as journal/details/differences.md explains.
-   */
+  /** The features that are scored by another formula, as docs/reference/differences.md explains. */
   private static final Set<String> DIFFERENTLY_SCORED =
       Set.of(
           "fuzzy",

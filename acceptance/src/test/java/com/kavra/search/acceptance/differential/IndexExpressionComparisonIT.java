@@ -164,7 +164,7 @@ final class IndexExpressionComparisonIT {
     }
   }
 
-  /** Returns whether journal/details/differences.md explains a 404 of only one system. */
+  /** Returns whether docs/reference/differences.md explains a 404 of only one system. */
   private static boolean isListedDifference(
       Endpoint endpoint,
       String expression,

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /**
- * The isolation scenarios of journal/details/benchmark.md, and the stress scenarios of
- * journal/details/benchmark.md.
+ * The isolation scenarios of docs/reference/benchmark-scenarios.md, and the stress scenarios of
+ * docs/reference/benchmark-scenarios.md.
  */
 public enum ScenarioKind {
   EXPENSIVE_SEARCHES(Variant.MAIN),

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds the generators to the distributions that journal/details/benchmark.md states. */
+/** Holds the generators to the distributions that docs/reference/benchmark-scenarios.md states. */
 class WorkloadTest {
   private static final int LISTING_COUNT = 50_000;
 

@@ -1,4 +1,4 @@
-/** Runs by-query and reindex jobs, and resumes those of lost nodes. See journal/details/jobs.md. */
+/** Runs by-query and reindex jobs, and resumes those of lost nodes. See docs/internals/jobs.md. */
 @NullMarked
 package com.kavra.search.cluster.job;
 

@@ -1,6 +1,6 @@
 /**
  * Compiles search requests and executes them over a shard's snapshot. {@code
- * journal/details/search.md} describes the stages.
+ * docs/internals/shard-search.md} describes the stages.
  */
 @NullMarked
 package com.kavra.search.engine.search;

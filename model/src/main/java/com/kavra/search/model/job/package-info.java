@@ -1,4 +1,4 @@
-/** The stored form of by-query and reindex jobs. See journal/details/jobs.md. */
+/** The stored form of by-query and reindex jobs. See docs/internals/jobs.md. */
 @NullMarked
 package com.kavra.search.model.job;
 

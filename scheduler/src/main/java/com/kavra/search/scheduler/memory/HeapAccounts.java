@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /**
  * The tree of a node's {@link HeapAccount}s, with the share of each. No limit here changes what a
  * log entry does, except through the numbers that a leader writes into the entry. See
- * journal/details/memory.md. Thread-safe.
+ * docs/internals/memory.md. Thread-safe.
  */
 public final class HeapAccounts {
   /** What a node holds without data, with its caches of fixed size. */

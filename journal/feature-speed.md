@@ -1,19 +1,19 @@
 # Speed of each feature
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+These runs are of release 0.4.0. [The manual](../docs/reference/performance.md) has the current figures.
 
     bin/kavra bench compare --node KAVRA_URL=PID --node OPENSEARCH_URL=PID --listings 2000000 --warm-up-rounds 6 --rounds 5
 
 This loads the same listings into one node of each system, with its default settings. The nodes take turns of 100 ms, one request at a time.
 Every text is new, and the other values are those of a random listing. Once a second, both nodes get the same 500 updates and a refresh.
-[features.txt](../../benchmark/src/main/resources/com/kavra/search/benchmark/workload/features.txt) has the requests.
+[features.txt](../benchmark/src/main/resources/com/kavra/search/benchmark/workload/features.txt) has the requests.
 
 The table has the CPU µs of the whole process for a request, on 2M listings with descriptions at 10% of their length. Growth is the CPU on 4M listings over that on 2M.
 The goal for each ratio is 2. The geometric mean is 6.0 on 2M and 6.2 on 4M; **bold** ratios miss the goal.
 
 Each size had one run, on an idle 32-core AMD EPYC virtual machine, with 7 cores and an 8 GB heap for each node. The rounds were divided among commands with `--reuse`,
 and only three were measured on 4M. Compilation still took 10% of Kavra Search's CPU and 12 to 14% of OpenSearch's. **A single row can be off by a factor of two or more**
-([runs](../feature-benchmark.md#on-an-idle-machine)). Hit counts were equal, except where [the systems differ](../../docs/reference/compatibility.md#differences)
+([runs](feature-benchmark.md#on-an-idle-machine)). Hit counts were equal, except where [the systems differ](../docs/reference/compatibility.md#differences)
 in their expansions (fuzzy words, `match_phrase_prefix`) or scores (`min_score`).
 
 | Feature | Kavra Search | OpenSearch 3.5 | Ratio | Ratio on 4M | Growth: Kavra Search | Growth: OpenSearch |

@@ -1,8 +1,8 @@
 # Runs behind the published figures
 
-As of release 0.4.0. [The manual](../../docs/README.md) has the summary.
+These runs are of release 0.4.0. [The manual](../docs/reference/performance.md) has the current figures.
 
-## This release
+## Release 0.4.0
 
 Three runs of each release, alternating under the same generator. **Each rate ran for 15 s; 0.4.0 has not been held for ten minutes.** Bold latencies miss the 50 ms limit.
 
@@ -18,7 +18,7 @@ Three runs of each release, alternating under the same generator. **Each rate ra
 | Bulk load, thousand listings a second | 45, 47, 53 | 51, 72, 66 |
 
 The host was contended during the second run of 0.4.0. Every answer check passed. A node's first load is slower because the node
-[warms up](../cost-of-fixes.md#the-cause-of-the-slower-load) meanwhile, for about 45 s of CPU.
+[warms up](cost-of-fixes.md#the-cause-of-the-slower-load) meanwhile, for about 45 s of CPU.
 
 ## Ten minutes, and OpenSearch
 
@@ -40,7 +40,7 @@ OpenSearch's figures are its best of two rate searches, with stale reads allowed
 searches; with three it loads up to 27,600 listings a second.
 
 Updates alone miss their goal of 280,000 a second: that rate has a write p99 of 289 ms, and 220,000 has 51 ms
-([method](../write-path.md#updates-alone)).
+([method](write-path.md#updates-alone)).
 
 ## Method
 
@@ -60,14 +60,14 @@ bin/kavra bench small $cores --opensearch-home DIRECTORY --warm-up-seconds 150 -
 
 Query and fetch take about half of the CPU, and HTTP with coordination about a fifth. Most of the rest applies writes and merges
 segments, which each of the three replicas does for itself. No method dominates, and about 40% of a search's time is waiting for memory.
-[journal/leaf-search-cost.md](../leaf-search-cost.md) has the profile.
+[journal/leaf-search-cost.md](leaf-search-cost.md) has the profile.
 
 The segment layout is built for shards of tens of millions of listings. On this small index it has shown no gain over
-release 0.1.0 ([runs](../sustained-rate.md)).
+release 0.1.0 ([runs](sustained-rate.md)).
 
 ## Storefront pages
 
-The `storefront` variant on the same cluster and machine, in one run of 20 s at each rate ([all runs](../storefront.md#against-opensearch)):
+The `storefront` variant on the same cluster and machine, in one run of 20 s at each rate ([all runs](storefront.md#against-opensearch)):
 
 | Measure | Kavra Search 0.4.0 | OpenSearch 3.5 | Ratio |
 |---|---|---|---|
@@ -84,7 +84,7 @@ bin/kavra bench small $options --opensearch-home DIRECTORY --warm-up-seconds 150
 
 ## Batch writes and overload
 
-These runs are of release 0.4.0; [later ones](../admission.md#refusing-in-time) replace those of overload. Three nodes of 2 cores get 6,600 searches and 13,200 updates a second, 60% of their peak. One run, beside other clusters on a 32-core AMD EPYC virtual machine.
+These runs are of release 0.4.0; [later ones](admission.md#refusing-in-time) replace those of overload. Three nodes of 2 cores get 6,600 searches and 13,200 updates a second, 60% of their peak. One run, beside other clusters on a 32-core AMD EPYC virtual machine.
 A p99 is that of the worst 5 s, or of the whole overload. **Bold** figures miss their target.
 
     bin/kavra bench small --scenario batch-writes,sale,indexing-lag --rate 11000 --seconds 14 --warm-up-seconds 90 \
@@ -104,11 +104,11 @@ A p99 is that of the worst 5 s, or of the whole overload. **Bold** figures miss 
 | One such node, with a peak of 5,000 | 1.24, **78** | 1.05, 44 | **0.48, 342** |
 
 Recovery took 1 s, and **3 s** for the cluster at 10 times. Limit the rate in front of a node if clients can send over 15,000 requests a second for each of its cores.
-[The journal](../isolation-runs.md) has earlier releases' runs with scans, expanding requests and a write backlog.
+[The journal](isolation-runs.md) has earlier releases' runs with scans, expanding requests and a write backlog.
 
 ## One large node
 
-[`bench node`](benchmark.md#one-node) with a shard of 10M listings and 22,500 updates a second, on 24 cores of the machine above. Three runs, of 10 s at each rate:
+[`bench node`](../docs/reference/benchmark-scenarios.md#one-node) with a shard of 10M listings and 22,500 updates a second, on 24 cores of the machine above. Three runs, of 10 s at each rate:
 
 | Sub-requests a second | Their p99, ms | Update p99, ms | CPU a sub-request, µs | Longest pause, ms |
 |---|---|---|---|---|
@@ -121,4 +121,4 @@ bin/kavra bench node --dir DIRECTORY --listings 10000000 --heap 40g --cores 0-23
 ```
 
 With 150M listings, on a busy machine, a sub-request took 550 µs, so 50,000 a second would need 27 cores. That rate and its latency are **not shown** at that size.
-The [journal](../node-benchmark.md) has those runs, and one of 10 minutes.
+The [journal](node-benchmark.md) has those runs, and one of 10 minutes.
