@@ -26,8 +26,17 @@ public final class VersionedArray {
   private static final int[] NO_INTS = {};
   private static final long[] NO_LONGS = {};
 
-  /** Replaced as a whole to grow or widen. A replaced instance is never written again. */
-  private record Storage(boolean isWide, int[] narrow, long[] wide, long[] heads) {
+  /** A snapshot is seldom behind by more than a tenth of this many changes. */
+  private static final int MAX_RECENT_HEAD_COUNT = 512;
+
+  /**
+   * Replaced as a whole to grow or widen. A replaced instance is never written again.
+   *
+   * @param recentHeads by the low bits of a block's number, the newest head of those blocks. It
+   *     stays in the processor's cache, and spares a gather the cache miss of most heads.
+   */
+  private record Storage(
+      boolean isWide, int[] narrow, long[] wide, long[] heads, long[] recentHeads) {
     int getCapacity() {
       return isWide ? wide.length : narrow.length;
     }
@@ -44,7 +53,7 @@ public final class VersionedArray {
   /** The position of the newest undo record of any block. Stored before the value, like a head. */
   private final AtomicLong lastChange = new AtomicLong();
 
-  private volatile Storage storage = new Storage(false, NO_INTS, NO_LONGS, NO_LONGS);
+  private volatile Storage storage = new Storage(false, NO_INTS, NO_LONGS, NO_LONGS, new long[1]);
 
   /**
    * Creates an array whose entries are all {@code defaultValue}, which is 0 or {@link #ABSENT}.
@@ -102,6 +111,7 @@ public final class VersionedArray {
       int offset = index - (block << blockShift);
       long position = undoLog.append(current.heads[block], offset, oldValue);
       HEAD.setRelease(current.heads, block, position);
+      HEAD.setRelease(current.recentHeads, block & (current.recentHeads.length - 1), position);
       lastChange.setRelease(position);
       VarHandle.storeStoreFence();
       store(current, index, value);
@@ -147,7 +157,7 @@ public final class VersionedArray {
     Storage current = storage;
     return ArraySizes.estimateHeapBytes((long) current.narrow.length * Integer.BYTES)
         + ArraySizes.estimateHeapBytes((long) current.wide.length * Long.BYTES)
-        + (long) current.heads.length * Long.BYTES;
+        + ((long) current.heads.length + current.recentHeads.length) * Long.BYTES;
   }
 
   /** Returns the heap that the first value of 8 bytes would add. */
@@ -175,17 +185,20 @@ public final class VersionedArray {
     int capacity = blockCount << blockShift;
     int oldCapacity = source.getCapacity();
     long[] heads = Arrays.copyOf(source.heads, blockCount);
+    long[] recentHeads =
+        new long[Math.clamp(Integer.highestOneBit(blockCount / 64), 1, MAX_RECENT_HEAD_COUNT)];
+    Arrays.fill(recentHeads, lastChange.getPlain());
     if (!isWide) {
       int[] narrow = Arrays.copyOf(source.narrow, capacity);
       Arrays.fill(narrow, oldCapacity, capacity, narrow(defaultValue));
-      return new Storage(false, narrow, NO_LONGS, heads);
+      return new Storage(false, narrow, NO_LONGS, heads, recentHeads);
     }
     long[] wide = new long[capacity];
     for (int i = 0; i < oldCapacity; i++) {
       wide[i] = source.get(i);
     }
     Arrays.fill(wide, oldCapacity, capacity, defaultValue);
-    return new Storage(true, NO_INTS, wide, heads);
+    return new Storage(true, NO_INTS, wide, heads, recentHeads);
   }
 
   private static void store(Storage target, int index, long value) {
@@ -219,6 +232,7 @@ public final class VersionedArray {
     private final int[] narrow;
     private final long[] wide;
     private final long[] heads;
+    private final long[] recentHeads;
     private final int capacity;
     private long[] revertedValues = NO_LONGS;
     private int revertedBlock = -1;
@@ -234,6 +248,7 @@ public final class VersionedArray {
       this.narrow = storage.narrow;
       this.wide = storage.wide;
       this.heads = storage.heads;
+      this.recentHeads = storage.recentHeads;
       this.capacity = storage.getCapacity();
     }
 
@@ -260,7 +275,8 @@ public final class VersionedArray {
         return;
       }
       for (int i = 0; i < count; i++) {
-        if (isChanged(indexes[i])) {
+        if (recentHeads[indexes[i] >>> blockShift & (recentHeads.length - 1)] >= version
+            && isChanged(indexes[i])) {
           values[i] = getReverted(indexes[i]);
         }
       }

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The part of a search that one snapshot answers.
  *
  * @param partitions the partitions to search
- * @param hitCountLimit hits are counted exactly up to this number; negative for no count
+ * @param hitCountLimit hits are counted exactly up to this number; negative for no count. Below the
+ *     request's limit, a count with far more matches may stop at {@link
+ *     ShardLimits#computeSufficientCount}.
  * @param isOnlyResult whether the result is merged with no other, so that buckets that cannot be in
  *     the response may be left out
  * @param hitLimit the result has at most this many hits, and at most the request's {@code from +

@@ -60,7 +60,12 @@ record SearchState(
         new IdResolver(snapshot, scope.partitions()),
         collector,
         /* usesSortedPrefixes= */ true,
-        new HitCounter(scope.hitCountLimit()),
+        new HitCounter(
+            scope.hitCountLimit(),
+            scope.isOnlyResult()
+                ? Integer.MAX_VALUE
+                : ShardLimits.computeSufficientCount(
+                    search.getRequest().trackTotalHitsUpTo(), scope.hitCountLimit())),
         new AggregationSet(search.getAggregations(), scope.terms(), scope.samplesValues()));
   }
 

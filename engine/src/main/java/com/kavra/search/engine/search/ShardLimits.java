@@ -61,6 +61,22 @@ public final class ShardLimits {
   }
 
   /**
+   * Returns a count above the even share of a shard that has {@code countLimit} from {@link
+   * #computeCountLimit}. The margin beyond it only makes up for shards with fewer matches, so a
+   * shard that has many more matches than its limit may stop there.
+   */
+  static int computeSufficientCount(int trackTotalHitsUpTo, int countLimit) {
+    if (countLimit < MIN_COUNT_MARGIN
+        || countLimit >= trackTotalHitsUpTo
+        || trackTotalHitsUpTo == SearchRequest.TRACK_ALL_HITS) {
+      return Integer.MAX_VALUE;
+    }
+    double half = COUNT_MARGIN_DEVIATIONS / 2;
+    double root = Math.sqrt(half * half + countLimit + 1 - MIN_COUNT_MARGIN) - half;
+    return (int) (root * root) + 1;
+  }
+
+  /**
    * Returns the lowest count, at most {@code hitCount}, that a share of the first {@code hitCount -
    * 1} hits reaches with at most {@code maxProbability}, under the binomial distribution.
    */

@@ -34,6 +34,10 @@ public final class SourceDecompressor {
   /** The codes of the batch that have literal bytes, each above its index in the batch. */
   private final int[] literalCodes = new int[BATCH_SIZE];
 
+  /** The dictionary entries that the batch has yet to load, each above its index in the batch. */
+  private final int[] deferredEntries = new int[BATCH_SIZE];
+
+  private int deferredCount;
   private int literalOffset;
   private boolean stopsAfterHead;
 
@@ -87,10 +91,12 @@ public final class SourceDecompressor {
       int codesEnd = offset + codesLength;
       bitOffset = (long) codesEnd * Byte.SIZE;
       while (offset < codesEnd) {
+        deferredCount = 0;
         int count = 0;
         for (; count < BATCH_SIZE && offset < codesEnd; count++) {
-          offset = loadPiece(entries, offset, count);
+          offset = loadPiece(offset, count);
         }
+        loadDeferredEntries(entries);
         outputOffset = concatenatePieces(count, outputOffset);
         if (stopsAfterHead && SplitRecords.hasHead(output, outputOffset)) {
           return;
@@ -100,8 +106,11 @@ public final class SourceDecompressor {
     }
   }
 
-  /** Sets piece {@code index} to that of the code at {@code offset}, and returns the code's end. */
-  private int loadPiece(long[] entries, int offset, int index) {
+  /**
+   * Sets or defers piece {@code index}, which has the code at {@code offset}, and returns the
+   * code's end.
+   */
+  private int loadPiece(int offset, int index) {
     int code = Byte.toUnsignedInt(input[offset]);
     if (code >= VariableCodes.FIRST_LONG_CODE) {
       int longMask = (code - VariableCodes.FIRST_SHORT_CODE) >> (Integer.SIZE - 1);
@@ -110,8 +119,7 @@ public final class SourceDecompressor {
               | Byte.toUnsignedInt(input[offset + 1]);
       int shortEntry = code - VariableCodes.FIRST_SHORT_CODE + FIRST_PIECE_CODE;
       int entry = longEntry & longMask | shortEntry & ~longMask;
-      firstWords[index] = entries[2 * entry];
-      secondWords[index] = entries[2 * entry + 1];
+      deferredEntries[deferredCount++] = entry << Byte.SIZE | index;
       return offset + 1 - longMask;
     }
     if (code >= VariableCodes.FIRST_WORD_CODE) {
@@ -136,6 +144,16 @@ public final class SourceDecompressor {
         (long) VH_LE_LONG.get(input, offset + 1 + Long.BYTES),
         length);
     return offset + 1 + length;
+  }
+
+  /** A search evicts the dictionary, and only a short loop overlaps its cache misses. */
+  private void loadDeferredEntries(long[] entries) {
+    for (int i = 0; i < deferredCount; i++) {
+      int entry = deferredEntries[i] >>> Byte.SIZE;
+      int index = deferredEntries[i] & (BATCH_SIZE - 1);
+      firstWords[index] = entries[2 * entry];
+      secondWords[index] = entries[2 * entry + 1];
+    }
   }
 
   private void loadWord(int lengthAndFlags, int index) {

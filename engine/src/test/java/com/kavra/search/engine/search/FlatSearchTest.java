@@ -64,7 +64,8 @@ class FlatSearchTest {
           {"properties": {"title": {"type": "text"}, "body": {"type": "text"},
            "note": {"type": "text"}, "story": {"type": "text"},
            "brand": {"type": "keyword", "update_in_place": true},
-           "tags": {"type": "keyword"}, "price": {"type": "double"},
+           "tags": {"type": "keyword"}, "seller": {"type": "keyword"},
+            "price": {"type": "double"},
            "stock": {"type": "integer"}, "sizes": {"type": "long"}}}""");
 
   /** Each $ is a word, each # two to five words, and each @ two or three words of a title. */
@@ -97,6 +98,7 @@ class FlatSearchTest {
       """
       {"term": {"brand": "$"}}
       {"term": {"tags": "$"}}
+      {"term": {"seller": "$"}}
       {"term": {"body": "$"}}
       {"range": {"price": {"gte": 30, "lte": 700}}}
       {"range": {"price": {"lt": 990}}}
@@ -401,6 +403,7 @@ class FlatSearchTest {
     }
     if (random.nextInt(10) > 0) {
       source.put("body", drawText(6)).put("stock", random.nextInt(200)).put("brand", drawWord());
+      source.put("seller", drawWord(60));
     }
     ArrayNode notes = source.putArray("note").add(drawText(3));
     if (random.nextInt(30) == 0) {
@@ -480,6 +483,7 @@ class FlatSearchTest {
                   .map(hit -> DocumentIds.computeHash(hit.id()) + " " + hit.score())
                   .toList());
     }
+    checkShareOfCount(search, statistics, check.snapshot, partitions, expected, description);
     if (!expected.hits().isEmpty()) {
       int rank = random.nextInt(expected.hits().size());
       SearchScope limited =
@@ -489,6 +493,32 @@ class FlatSearchTest {
           .startsWith(expected.hits().subList(0, rank + 1).toArray(RankedHit[]::new));
     }
     return expected.hits();
+  }
+
+  /** As one of ten shards, a count may stop early, but only beyond its even share. */
+  private void checkShareOfCount(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      Predicate<PartitionId> partitions,
+      QueryResult whole,
+      String description) {
+    int requestLimit = search.getRequest().trackTotalHitsUpTo();
+    if (requestLimit == SearchRequest.TRACK_NO_HITS
+        || requestLimit == SearchRequest.TRACK_ALL_HITS) {
+      return;
+    }
+    int countLimit = ShardLimits.computeCountLimit(requestLimit, /* share= */ 0.1);
+    SearchScope scope = new SearchScope(partitions, countLimit, /* isOnlyResult= */ false);
+    QueryResult share = runInSlices(flat.startSearch(search, statistics, snapshot, scope));
+    if (whole.isHitCountExact()) {
+      assertThat(share.hitCount()).as(description).isLessThanOrEqualTo(whole.hitCount());
+    }
+    if (share.isHitCountExact()) {
+      assertThat(share.hitCount()).as(description).isGreaterThanOrEqualTo(whole.hitCount());
+    } else {
+      assertThat(share.hitCount()).as(description).isGreaterThan(requestLimit / 10);
+    }
   }
 
   private long[] countStatistics(CompiledSearch search, EngineSnapshot snapshot) {

@@ -17,12 +17,16 @@ public final class LineInts implements IntSequence {
   private final int bitWidth;
   private final int valuesPerLine;
 
+  /** Divides an index by {@link #valuesPerLine}, in the high word of an unsigned product. */
+  private final long lineMultiplier;
+
   /** Opens the values that were written from {@code offset}. {@code bitWidth} is from 1 to 63. */
   public LineInts(CheckedFile file, long offset, int bitWidth) {
     this.file = file;
     this.firstOffset = CheckedFile.alignToLine(offset);
     this.bitWidth = bitWidth;
     this.valuesPerLine = PAYLOAD_BITS / bitWidth;
+    this.lineMultiplier = Long.divideUnsigned(-1L, valuesPerLine) + 1;
   }
 
   /** Writes the first {@code count} of {@code values}. */
@@ -109,7 +113,7 @@ public final class LineInts implements IntSequence {
   public void gather(int[] indexes, int count, int[] values, Scratch scratch) {
     int[] lines = scratch.borrowInts();
     for (int i = 0; i < count; i++) {
-      lines[i] = indexes[i] / valuesPerLine;
+      lines[i] = (int) Math.unsignedMultiplyHigh(lineMultiplier, indexes[i]);
       values[i] = indexes[i] - lines[i] * valuesPerLine;
     }
     file.touchLines(firstOffset, lines, count);

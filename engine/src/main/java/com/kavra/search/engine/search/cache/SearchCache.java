@@ -32,7 +32,7 @@ public final class SearchCache {
   private static final int REQUESTS_BEFORE_ADMISSION = 4;
 
   /** Built values take at most this multiple of the capacity, however much heap is free. */
-  private static final double MAX_BUILT_MULTIPLE = 2.5;
+  private static final double MAX_BUILT_MULTIPLE = 3;
 
   private static final Executor NO_EXECUTOR =
       _ -> {
@@ -150,7 +150,7 @@ public final class SearchCache {
 
   /** Returns whether a {@link BackgroundBuild} leaves enough room for what searches ask for. */
   boolean hasRoomToPrebuild() {
-    return hasRoomForBuiltValue(maxOptionalBuiltBytes / 5 * 2);
+    return hasRoomForBuiltValue(maxOptionalBuiltBytes / 2);
   }
 
   /** Returns whether searches are slower than they will be once some background builds end. */

@@ -36,6 +36,9 @@ final class ColumnScan {
   private static final float GENERAL_FIXED_NANOS = 150_000;
   private static final float GENERAL_PROBE_NANOS = 15;
 
+  /** Without that index, it scans the column. */
+  private static final float UNINDEXED_GENERAL_NANOS = 5_000_000;
+
   private static final int FIRST_LIST_SIZE = 64;
 
   private static final ThreadLocal<long[]> BITMAPS = ThreadLocal.withInitial(() -> new long[0]);
@@ -114,7 +117,7 @@ final class ColumnScan {
     float generalNanos =
         GENERAL_FIXED_NANOS
             + GENERAL_PROBE_NANOS * hitShare * (float) context.getLeaf().getMaxDocument() / scale;
-    float maxNanos = Math.min(listNanos, generalNanos);
+    float maxNanos = Math.min(listNanos, hasValueIndex() ? generalNanos : UNINDEXED_GENERAL_NANOS);
     if (isSortable
         && ((walk != null && tryWalkLead(walk, scan, hitShare * (float) size, maxNanos))
             || tryWalkLeaf((int) (maxNanos / ROW_NANOS)))) {
@@ -122,12 +125,18 @@ final class ColumnScan {
     }
     boolean isListed =
         listNanos <= (float) batch.getRemainingCount() * PositionScan.CANDIDATE_NANOS
-            && (context.getLeaf().isGrowing() || scale * listNanos <= generalNanos)
+            && (!hasValueIndex() || scale * listNanos <= generalNanos)
             && tryListMatches(scan != null ? scan : openScan(rank));
     if (isSortable) {
       recordMiss(rank, scan, hitShare, maxNanos, /* hasWalk= */ walk != null);
     }
     return isListed;
+  }
+
+  private boolean hasValueIndex() {
+    return order != null
+        && !context.getLeaf().isGrowing()
+        && order.column().findLookupIndex() != null;
   }
 
   private boolean tryListMatches(@Nullable PositionScan scan) {

@@ -30,13 +30,19 @@ import org.jspecify.annotations.Nullable;
  * that has been reached.
  */
 public final class FlatLeaf {
-  /** About 1 ms of candidates, which is the general executor's time for such searches. */
-  private static final int MAX_RANKED_CANDIDATES = 20_000;
+  /**
+   * About 2 ms of candidates. The general executor takes as long for such searches, and only once
+   * they have built its indexes of the columns.
+   */
+  private static final int MAX_RANKED_CANDIDATES = 60_000;
 
   private static final int MAX_RANKED_CANDIDATES_PER_HIT = 32;
 
   /** The general executor counts more matches faster, a word at a time. */
   private static final int MAX_COUNTED_CANDIDATES = 4096;
+
+  /** For a smaller count, so many candidates mean that filters reject most, which it probes too. */
+  private static final int MAX_FILTERED_CANDIDATES = 40_000;
 
   /** So many probes of a keyword cost as much as the general executor's planning. */
   private static final int MAX_PROBED_COUNT = 2048;
@@ -56,6 +62,9 @@ public final class FlatLeaf {
 
   /** The filters of the query, and then the visible documents. Each is null until it is needed. */
   private final @Nullable Matcher[] filters;
+
+  /** By keyword, what replaces its filter. */
+  private final @Nullable KeywordProbe[] keywordProbes;
 
   /** Gives the conditions that the two executors evaluate alike. */
   public interface Binder {
@@ -85,6 +94,7 @@ public final class FlatLeaf {
     clauses = new LeafClause[query.clauses.size()];
     generalScorers = new Scorer[clauses.length];
     filters = new Matcher[this.query.filters.size() + 1];
+    keywordProbes = new KeywordProbe[this.query.keywords.size()];
   }
 
   /** Passes competitive hits to {@code collector}. Returns null if those were all. */
@@ -134,7 +144,13 @@ public final class FlatLeaf {
             || query.clauses.getFirst().minimumCount() < query.clauses.getFirst().terms().length;
     CountBatch batch =
         new CountBatch(
-            this, counter.getRemainingCount(), hasSeveralLeads, MAX_COUNTED_CANDIDATES, scratch);
+            this,
+            counter,
+            hasSeveralLeads,
+            counter.getRemainingCount() <= MAX_COUNTED_CANDIDATES
+                ? MAX_FILTERED_CANDIDATES
+                : MAX_COUNTED_CANDIDATES,
+            scratch);
     boolean isComplete = true;
     for (int index = 0; index < clauses.length && isComplete; index++) {
       isComplete = tryCountClause(index, batch);
@@ -145,7 +161,7 @@ public final class FlatLeaf {
     }
     counter.addHits(batch.getHitCount());
     if (!isComplete) {
-      counter.markInexact();
+      counter.stopCounting();
     }
     return true;
   }
@@ -159,7 +175,11 @@ public final class FlatLeaf {
     int keptCount = count;
     for (int index = 0; index < query.keywords.size() && keptCount > 0; index++) {
       if ((provenConditions >>> index & 1) == 0) {
-        keptCount = getFilter(index).retain(documents, keptCount, scratch);
+        KeywordProbe probe = findProbe(index);
+        keptCount =
+            probe != null
+                ? probe.retainDocuments(documents, keptCount, scratch)
+                : getFilter(index).retain(documents, keptCount, scratch);
       }
     }
     return keptCount;
@@ -184,8 +204,7 @@ public final class FlatLeaf {
         index < query.keywords.size() && positionCount > MAX_PROBED_COUNT;
         index++) {
       if ((scan.getProvenConditions() >>> index & 1) == 0
-          && getFilter(index).getDensity() * (float) context.getLeaf().getMaxDocument()
-              < positionCount / MAX_PROBES_PER_KEYWORD_DOCUMENT) {
+          && estimateKeywordCount(index) < positionCount / MAX_PROBES_PER_KEYWORD_DOCUMENT) {
         return true;
       }
     }
@@ -284,7 +303,7 @@ public final class FlatLeaf {
           || hasRarerKeyword(scan)) {
         return false;
       }
-      batch.startLead(clause);
+      batch.startLead(clause, matchCount);
       if (!scan.isEmpty() && !scan.listPositions(batch)) {
         return false;
       }
@@ -315,6 +334,20 @@ public final class FlatLeaf {
 
   private boolean isUnindexed(int clauseIndex) {
     return (unindexedClauseMask >>> clauseIndex & 1) != 0;
+  }
+
+  private float estimateKeywordCount(int index) {
+    KeywordProbe probe = findProbe(index);
+    return probe != null
+        ? (float) probe.documentCount()
+        : getFilter(index).getDensity() * (float) context.getLeaf().getMaxDocument();
+  }
+
+  private @Nullable KeywordProbe findProbe(int index) {
+    if (keywordProbes[index] == null && filters[index] == null) {
+      keywordProbes[index] = KeywordProbe.findProbe(query.keywords.get(index), context);
+    }
+    return keywordProbes[index];
   }
 
   private Matcher getFilter(int index) {

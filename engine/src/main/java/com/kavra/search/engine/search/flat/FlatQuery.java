@@ -2,6 +2,7 @@ package com.kavra.search.engine.search.flat;
 
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.column.UpdatedKeywords;
+import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.plan.QueryParts;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.PostingsKey;
@@ -45,7 +46,13 @@ public final class FlatQuery {
   /** The range to which the filters restrict {@link #sortColumn}, if they do. */
   final @Nullable EncodedRange sortedRange;
 
-  record Keyword(String field, BytesRef value) {}
+  /** Also the cache key of its {@link KeywordProbe}. */
+  record Keyword(String field, BytesRef value) implements CacheKey<KeywordProbe> {
+    @Override
+    public long getMemoryBytes() {
+      return value.length;
+    }
+  }
 
   private FlatQuery(
       QueryPlan.@Nullable Rescored functions,

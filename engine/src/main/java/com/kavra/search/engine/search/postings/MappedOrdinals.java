@@ -14,7 +14,7 @@ import org.apache.lucene.util.BytesRef;
  * checksum, so a field that searches keep using gets a faster copy on the heap if the cache has
  * room. Thread-safe.
  */
-record MappedOrdinals(StoredOrdinals stored) implements TermOrdinals {
+public record MappedOrdinals(StoredOrdinals stored) implements TermOrdinals {
   private record CopyKey(String field) implements CacheKey<GradualValue<KeywordOrdinals>> {
     @Override
     public long getMemoryBytes() {

@@ -35,8 +35,8 @@ final class SearchCacheTest {
   @CsvSource({
     "3000000, 2900000, true",
     "3000000, 3100000, false",
-    "9000000, 7400000, true",
-    "9000000, 7600000, false"
+    "12000000, 8900000, true",
+    "12000000, 9100000, false"
   })
   void builtValueMayUseFreeHeap(long limitBytes, long valueBytes, boolean expectsCaching) {
     SearchCache cache = new SearchCache(3_000_000);
