@@ -272,6 +272,31 @@ final class VectorSearchIT {
     assertThat(writer).succeedsWithin(Duration.ofMinutes(1));
   }
 
+  /** The old text of an update is read without its vector, to keep the term statistics. */
+  @Test
+  void updatedTitlesKeepTheirVectorsAndExactScores() {
+    createIndex("edited", 1, 1_000_000);
+    createIndex("fresh", 1, 1_000_000);
+    loadItems("edited", 0, 40);
+    String search =
+        "{'size':50,'query':{'bool':{'should':[{'match':{'title':'item sale w1 w2 w30'}},%s]}}}"
+            .formatted(formatKnn(1, "'k':5"));
+    send("POST", "/edited/_search", search);
+    for (int number = 0; number < 20; number++) {
+      send(
+          "POST",
+          "/edited/_update/" + number,
+          "{'doc':{'title':'sale w%d'}}".formatted(number % 3));
+    }
+    send("DELETE", "/edited/_doc/30", "");
+    send("POST", "/_reindex", "{'source':{'index':'edited'},'dest':{'index':'fresh'}}");
+
+    assertThat(listHits(send("POST", "/edited/_search", search)))
+        .isEqualTo(listHits(send("POST", "/fresh/_search", search)));
+    assertThat(client.get("/edited/_source/1").body())
+        .isEqualTo(quote(formatItem(1).replace("item", "sale")));
+  }
+
   @Test
   void aliasSearchHasKHitsWhileANeighborLeavesItsFilter() {
     createIndex("stock", 1, 1_000_000);

@@ -1,5 +1,6 @@
 package com.kavra.search.engine.search;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
@@ -22,8 +23,6 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.vector.Neighbor;
 import com.kavra.search.scheduler.TimeSlice;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -46,16 +45,15 @@ record NeighborTasks(
    * vector or left the filter since it was selected. The coordinator then selects again.
    */
   void checkNeighbors(QueryPlan.Neighbors plan) {
-    IntSet ordinals = new IntOpenHashSet();
-    for (Leaf leaf : snapshot.getLeaves()) {
-      leaf.getPartitions().stream()
-          .filter(partitions)
-          .forEach(partition -> ordinals.add(partition.toOrdinal()));
-    }
+
     int[] missingCount = {0};
     for (Neighbor neighbor : plan.definition().neighbors()) {
-      missingCount[0] +=
-          ordinals.contains(neighbor.partitionOrdinal()) ? neighbor.matches().size() : 0;
+      PartitionId partition = PartitionId.fromOrdinal(neighbor.partitionOrdinal());
+      if (partitions.test(partition)
+          && Iterables.any(
+              snapshot.getLeaves(), leaf -> leaf.getPartitions().contains(partition))) {
+        missingCount[0] += neighbor.matches().size();
+      }
     }
     if (missingCount[0] == 0) {
       return;

@@ -19,6 +19,9 @@ public final class SourceDecompressor {
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final int BATCH_SIZE = 1 << Byte.SIZE;
 
+  /** A head is short, and the rest of a batch would decode the vectors behind it. */
+  private static final int HEAD_BATCH_SIZE = 24;
+
   private static final ThreadLocal<SourceDecompressor> SHARED =
       ThreadLocal.withInitial(() -> new SourceDecompressor(SHARED_BUFFER_BYTES));
 
@@ -83,6 +86,7 @@ public final class SourceDecompressor {
   }
 
   private void decodeVariableCodes(long[] entries, int inputOffset, int recordLength) {
+    int batchSize = stopsAfterHead ? HEAD_BATCH_SIZE : BATCH_SIZE;
     for (int offset = inputOffset, outputOffset = 0; outputOffset < recordLength; ) {
       int codesLength = 0;
       for (int shift = 0; shift == 0 || input[offset - 1] < 0; shift += 7) {
@@ -93,7 +97,7 @@ public final class SourceDecompressor {
       while (offset < codesEnd) {
         deferredCount = 0;
         int count = 0;
-        for (; count < BATCH_SIZE && offset < codesEnd; count++) {
+        for (; count < batchSize && offset < codesEnd; count++) {
           offset = loadPiece(offset, count);
         }
         loadDeferredEntries(entries);

@@ -13,6 +13,11 @@ public interface CellIndex {
   /** Returns the {@link CellPair} of a row below {@link #getRowCount}. */
   long getCells(int row);
 
+  /** Loads the cells of a row below {@link #getRowCount}. The result has no meaning. */
+  default long touchCells(int row) {
+    return getCells(row);
+  }
+
   /** Gives cells to some further rows below {@code rowLimit}, if the leaf is a buffer chunk. */
   default void assignPendingRows(int rowLimit) {}
 

@@ -145,7 +145,8 @@ public final class DocumentParser {
     return parseMappedMembers(mapping, json, selector, version).values();
   }
 
-  private static ParsedDocument parseMappedMembers(
+  /** Like {@link #parseStoredFields}, with the rest of the document. */
+  public static ParsedDocument parseMappedMembers(
       Mapping mapping, byte[] json, Predicate<FieldMapping> selector, FeatureVersion version) {
     return readStoredJson(
         json,

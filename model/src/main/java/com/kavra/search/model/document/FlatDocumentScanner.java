@@ -29,7 +29,7 @@ final class FlatDocumentScanner {
   /** With these, no limit of the JSON parser can apply. */
   private static final int MAX_JSON_BYTES = 1 << 20;
 
-  private static final int MAX_NUMBER_LENGTH = 64;
+  static final int MAX_NUMBER_LENGTH = 64;
 
   /** Objects and arrays can have a token for each byte, so they need a lower limit. */
   private static final int MAX_STRUCTURED_JSON_BYTES = 256 << 10;
@@ -126,6 +126,9 @@ final class FlatDocumentScanner {
   private boolean tryScanArray(MappedMember member) {
     // For any other type, an array can be one value.
     FieldType type = member.fields().isEmpty() ? null : member.fields().getFirst().type();
+    if (type == FieldType.KNN_VECTOR) {
+      return tryScanVector(member.fields().getFirst());
+    }
     if (!tryEnterStructure() || !(type == null || type.isNumeric() || type.hasTerms())) {
       return false;
     }
@@ -138,6 +141,25 @@ final class FlatDocumentScanner {
     } while (skipSeparator(','));
     depth--;
     return skip(']');
+  }
+
+  private boolean tryScanVector(FieldMapping field) {
+    VectorScanner scanner = new VectorScanner(json, position);
+    float[] vector =
+        json.length <= MAX_STRUCTURED_JSON_BYTES
+            ? scanner.scanVector(field.getVectorSpace().dimension())
+            : null;
+    if (vector == null) {
+      return false;
+    }
+    try {
+      field.getVectorSpace().checkVector(vector);
+      values.addVector(field, vector, position, scanner.getPosition() - position);
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+    position = scanner.getPosition();
+    return true;
   }
 
   private boolean tryScanValue(MappedMember member, boolean hasPlainPath, char terminator) {

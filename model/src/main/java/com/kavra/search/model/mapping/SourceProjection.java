@@ -45,6 +45,17 @@ final class SourceProjection {
     int contentStart = length;
     while (advanceToToken() != '}') {
       int nameStart = position;
+      if (prefix.isEmpty()
+          && isParentIncluded
+          && !mayStartPattern(filter.excludes(), source[nameStart + 1])) {
+        position =
+            JsonScanner.skipValue(
+                source,
+                JsonScanner.skipSeparators(source, JsonScanner.skipString(source, nameStart)));
+        appendSeparator(contentStart);
+        appendRange(nameStart, position);
+        continue;
+      }
       String path = prefix.isEmpty() ? readName() : prefix + readName();
       boolean isContainer = isContainerStart(advanceToToken());
       boolean isIncluded = isParentIncluded || matchesPathOrParent(filter.includes(), path);
@@ -107,6 +118,16 @@ final class SourceProjection {
       }
     }
     return false;
+  }
+
+  /** Spares most members the decoding of their names, as beside an excluded vector. */
+  private static boolean mayStartPattern(List<String> patterns, byte firstByte) {
+    boolean mayStart = firstByte < 0 || firstByte == '\\' || firstByte == '"';
+    for (int i = 0; !mayStart && i < patterns.size(); i++) {
+      String pattern = patterns.get(i);
+      mayStart = pattern.isEmpty() || pattern.charAt(0) == '*' || pattern.charAt(0) == firstByte;
+    }
+    return mayStart;
   }
 
   /** Skips white space and separators, and returns the first byte of the next token. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.BatchConsumer;
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.postings.set.BlockSet;
 import com.kavra.search.engine.search.match.Conjunction;
 import com.kavra.search.engine.search.match.Matcher;
@@ -190,6 +191,11 @@ final class NeighborLeaf {
     scanMatches(
         0,
         (batch, count) -> {
+          long sum = 0;
+          for (int i = 0; i < count; i++) {
+            sum += index.touchCells(Math.min(indexedRowLimit - 1, vectors.getFirstRow(batch[i])));
+          }
+          Prefetch.consume(sum);
           for (int i = 0; i < count; i++) {
             int end = Math.min(indexedRowLimit, vectors.getFirstRow(batch[i] + 1));
             for (int next = vectors.getFirstRow(batch[i]); next < end; next++) {

@@ -74,6 +74,19 @@ public record CurrentDocument(OpenLeaf leaf, int document) {
     return openSource(mapping, version).getJson();
   }
 
+  /** Like {@link #readSource(Mapping, long)}, but the array of any vector may be empty. */
+  public byte[] readSourceWithoutVectors(Mapping mapping, long version) {
+    // Edits refer to offsets in the whole source.
+    return leaf.getColumns().findSourceEdits(document, version) == null
+        ? SourceRecords.decode(
+            leaf.getContent().readSourceHead(document),
+            mapping,
+            leaf.getColumns(),
+            document,
+            version)
+        : readSource(mapping, version);
+  }
+
   /** Like {@link #readSource(Mapping, long)}, for a caller that may edit the source. */
   public StoredSource openSource(Mapping mapping, long version) {
     return SourceRecords.open(

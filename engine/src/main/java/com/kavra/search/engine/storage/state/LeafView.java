@@ -316,11 +316,7 @@ public final class LeafView implements Leaf {
 
   @Override
   public byte[] getSourceWithoutVectors(int document) {
-    // Edits refer to offsets in the whole source.
-    return columns.findSourceEdits(document, version) == null
-        ? SourceRecords.decode(
-            content.readSourceHead(document), mapping, columns, document, version)
-        : getSource(document);
+    return new CurrentDocument(leaf, document).readSourceWithoutVectors(mapping, version);
   }
 
   private @Nullable FieldMapping findCompleteField(String fieldName) {

@@ -8,6 +8,7 @@ import com.kavra.search.model.document.DocumentParser;
 import com.kavra.search.model.document.FieldValue;
 import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,12 @@ public record RemovedTextAnalyzer(
    */
   @Nullable RemovedText analyzeSource(
       CurrentDocument document, byte[] source, @Nullable Replacement replacement) {
-    ParsedDocument parsed = DocumentParser.parseAccepted(preparer.getMapping(), source, version);
+    Mapping mapping = preparer.getMapping();
+    ParsedDocument parsed =
+        mapping.getVectorFields().isEmpty()
+            ? DocumentParser.parseAccepted(mapping, source, version)
+            : DocumentParser.parseMappedMembers(
+                mapping, source, field -> !field.hasVectors(), version);
     List<CountedField> unchangedFields = new ArrayList<>();
     List<FieldMapping> changedSources = new ArrayList<>();
     for (CountedField field : countedFields) {

@@ -302,9 +302,9 @@ public record WritePreparer(
     try {
       if (isSmallAndLive(located)) {
         byte[] source =
-            oldSource != null
+            oldSource != null && documentPreparer.getMapping().getVectorFields().isEmpty()
                 ? oldSource
-                : located.readSource(documentPreparer.getMapping(), version);
+                : located.readSourceWithoutVectors(documentPreparer.getMapping(), version);
         RemovedText removedText = removedTextAnalyzer.analyzeSource(located, source, replacement);
         write.removedText = removedText;
         addPreparedBytes(removedText == null ? 0 : removedText.tokens().getIndexingBytes());

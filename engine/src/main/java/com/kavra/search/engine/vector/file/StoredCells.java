@@ -159,11 +159,16 @@ final class StoredCells implements CellIndex {
 
   @Override
   public long getCells(int row) {
-    long pair = mapping.get(VectorFiles.LONG, pairsOffset + (long) row * Long.BYTES);
+    long pair = touchCells(row);
     if (!CellPair.isIntact(pair)) {
       throw damageRecorder.recordDamage(fileName, "checksum mismatch in the cells of row " + row);
     }
     return pair;
+  }
+
+  @Override
+  public long touchCells(int row) {
+    return mapping.get(VectorFiles.LONG, pairsOffset + (long) row * Long.BYTES);
   }
 
   @Override
