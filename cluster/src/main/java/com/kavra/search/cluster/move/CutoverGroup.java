@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -36,7 +37,7 @@ final class CutoverGroup {
   /** A round that leaves this share of the changes is the last. */
   private static final double MAX_REMAINING_SHARE = 0.75;
 
-  /** The time between two rounds of changes during a warm-up. */
+  /** The time between two rounds of changes while the fence is delayed. */
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 
   enum Stage {
@@ -48,6 +49,7 @@ final class CutoverGroup {
   }
 
   private final SerialExecutor executor;
+  private final BooleanSupplier isFenceDelayed;
   private final Function<List<MoveDriver>, CompletableFuture<Void>> warmUp;
   private final Map<MoveDriver, Stage> stagesByMember = new HashMap<>();
 
@@ -63,9 +65,15 @@ final class CutoverGroup {
   private boolean isCheckScheduled;
   private boolean isRoundScheduled;
 
-  /** {@code warmUp} prepares the target for the searches of some members, and never fails. */
+  /**
+   * {@code warmUp} prepares the target for the searches of some members, and never fails. No member
+   * is fenced while {@code isFenceDelayed}.
+   */
   CutoverGroup(
-      SerialExecutor executor, Function<List<MoveDriver>, CompletableFuture<Void>> warmUp) {
+      SerialExecutor executor,
+      Function<List<MoveDriver>, CompletableFuture<Void>> warmUp,
+      BooleanSupplier isFenceDelayed) {
+    this.isFenceDelayed = isFenceDelayed;
     this.executor = executor;
     this.warmUp = warmUp;
     Arrays.stream(Stage.values()).forEach(it -> membersByStage.put(it, new LinkedHashMap<>()));
@@ -146,7 +154,7 @@ final class CutoverGroup {
       startWarmUp();
     }
     if (isEmpty(Stage.IMPORTED) && isEmpty(Stage.CATCHING_UP) && !isEmpty(Stage.AWAITING_FENCE)) {
-      if (isWarmingUp()) {
+      if (mustDelayFence()) {
         scheduleRound();
       } else {
         fenceOrRepeat();
@@ -178,6 +186,10 @@ final class CutoverGroup {
                 executor);
   }
 
+  private boolean mustDelayFence() {
+    return isWarmingUp() || isFenceDelayed.getAsBoolean();
+  }
+
   private void scheduleRound() {
     if (!isRoundScheduled) {
       isRoundScheduled = true;
@@ -185,10 +197,10 @@ final class CutoverGroup {
           ROUND_INTERVAL,
           () -> {
             isRoundScheduled = false;
-            if (isWarmingUp()) {
+            if (mustDelayFence()) {
               releaseFromFence(/* isLastRound= */ false);
-              scheduleCheck();
             }
+            scheduleCheck();
           });
     }
   }

@@ -14,6 +14,7 @@ import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveRequest;
 import com.kavra.search.cluster.shard.protocol.ShardMessages.MoveStatuses;
 import com.kavra.search.cluster.shard.state.OutgoingMove;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.replication.GroupStatus;
 import java.time.Duration;
@@ -40,6 +41,11 @@ final class ReplicaMoves {
   /** Keeps the wait well below the timeout of a poll. */
   private static final int MAX_POLL_DELAY_COUNT = 4;
 
+  /**
+   * In this time the controller aborts the moves whose target now has fewer zones than the source.
+   */
+  private static final long VOTER_CHANGE_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final ShardReplica replica;
   private final MoveContext context;
   private final ImportDownloader downloader;
@@ -56,12 +62,16 @@ final class ReplicaMoves {
   private final Map<RepeatedExport.Request, CompletableFuture<Void>> repeatedExports =
       new HashMap<>();
 
+  private Set<NodeId> lastVoters = Set.of();
+  private long earliestFenceNanos;
+
   /** Completes when the next move ends. */
   private CompletableFuture<Void> nextMoveEnd = new CompletableFuture<>();
 
   ReplicaMoves(ShardReplica replica, MoveContext context) {
     this.replica = replica;
     this.context = context;
+    earliestFenceNanos = replica.getWriterExecutor().getMonotonicNanos();
     downloader = new ImportDownloader(replica, context.fileTransfer());
     batcher = new ExportBatcher(replica, context);
     singleSteps =
@@ -112,6 +122,7 @@ final class ReplicaMoves {
       batcher.resetGroupLimit();
     }
     GroupStatus status = replica.getGroup().getStatus();
+    recordVoters(Set.copyOf(status.voters()));
     if (replica.isClosed() || !replica.canRunMoves()) {
       return;
     }
@@ -186,6 +197,18 @@ final class ReplicaMoves {
         : null;
   }
 
+  private void recordVoters(Set<NodeId> voters) {
+    if (!lastVoters.isEmpty() && !voters.equals(lastVoters)) {
+      earliestFenceNanos =
+          replica.getWriterExecutor().getMonotonicNanos() + VOTER_CHANGE_DELAY_NANOS;
+    }
+    lastVoters = voters;
+  }
+
+  private boolean hasRecentVoterChange() {
+    return replica.getWriterExecutor().getMonotonicNanos() - earliestFenceNanos < 0;
+  }
+
   /** Runs for each log entry. */
   private boolean shouldDelayWrites() {
     for (TargetChannel channel : channels) {
@@ -208,8 +231,11 @@ final class ReplicaMoves {
     return combinesMoves()
         ? channelsByTarget.computeIfAbsent(
             target.shardId(),
-            _ -> new TargetChannel(replica, target, context, /* isShared= */ true))
-        : new TargetChannel(replica, target, context, /* isShared= */ false);
+            _ ->
+                new TargetChannel(
+                    replica, target, context, /* isShared= */ true, this::hasRecentVoterChange))
+        : new TargetChannel(
+            replica, target, context, /* isShared= */ false, this::hasRecentVoterChange);
   }
 
   private StepBatcher getSourceSteps() {

@@ -8,6 +8,7 @@ import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * What the moves from one source to one target share. Below feature version 6, each move has its
@@ -24,7 +25,12 @@ final class TargetChannel {
   private final SerialExecutor executor;
   private long nextLogNanos;
 
-  TargetChannel(ShardReplica source, ShardLocation target, MoveContext context, boolean isShared) {
+  TargetChannel(
+      ShardReplica source,
+      ShardLocation target,
+      MoveContext context,
+      boolean isShared,
+      BooleanSupplier isFenceDelayed) {
     this.source = source;
     this.target = target;
     this.context = context;
@@ -35,7 +41,7 @@ final class TargetChannel {
             executor,
             command -> context.shardClient().execute(target, command, CommandResult.class),
             isShared);
-    cutover = new CutoverGroup(executor, this::warmUpTarget);
+    cutover = new CutoverGroup(executor, this::warmUpTarget, isFenceDelayed);
   }
 
   /** Returns whether a move may log an event. Thousands of moves have the same events at once. */

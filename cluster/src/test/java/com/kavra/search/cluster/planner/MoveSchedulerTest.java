@@ -3,11 +3,14 @@ package com.kavra.search.cluster.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.kavra.search.model.IndexId;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
+import com.kavra.search.model.cluster.GroupMembership;
 import com.kavra.search.model.cluster.MapChange;
 import com.kavra.search.model.cluster.MoveInfo;
+import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.cluster.ShardState;
 import java.util.List;
@@ -72,6 +75,66 @@ final class MoveSchedulerTest {
 
     model.apply(List.of(new MapChange.PutShard(creating.withState(ShardState.ACTIVE))));
     assertThat(listStartedSources.get()).containsExactly(first.id());
+  }
+
+  @Test
+  void moveIsAbortedOnceItsSourceIsRepairedIntoMoreZonesThanItsTarget() {
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(6, 3);
+    model.createIndex("{\"number_of_shards\": 2}", 1);
+    IndexId indexId = model.getIndex().id();
+    ShardInfo source = model.getMap().getShards(indexId).getFirst();
+    ShardInfo target = model.getMap().getShards(indexId).getLast();
+    MoveInfo move =
+        new MoveInfo(100, indexId, new PartitionId(0, 0), source.id(), target.id(), 0, false);
+    model.apply(
+        List.of(
+            new MapChange.PutShard(substituteInFirstZone(model.getMap(), source)),
+            new MapChange.PutShard(substituteInFirstZone(model.getMap(), target)),
+            new MapChange.PutMove(move)));
+    assertThat(MoveScheduler.findMovesThatLoseZones(model.getMap(), model)).isEmpty();
+
+    model.apply(List.of(new MapChange.PutShard(source)));
+    assertThat(MoveScheduler.findMovesThatLoseZones(model.getMap(), model)).containsExactly(move);
+
+    model.apply(List.of(new MapChange.PutShard(target)));
+    assertThat(MoveScheduler.findMovesThatLoseZones(model.getMap(), model)).isEmpty();
+  }
+
+  /** Replaces the last voter by another node in the zone of the first, and keeps the plan. */
+  private static ShardInfo substituteInFirstZone(ClusterMap map, ShardInfo shard) {
+    List<NodeId> voters = shard.getVoters();
+    NodeId substitute =
+        map.getNodes().stream()
+            .filter(node -> node.zone().equals(map.getNode(voters.getFirst()).zone()))
+            .map(NodeInfo::id)
+            .filter(node -> !voters.contains(node))
+            .findFirst()
+            .orElseThrow();
+    return new ShardInfo(
+        shard.id(),
+        shard.indexId(),
+        shard.state(),
+        GroupMembership.create(List.of(voters.get(0), voters.get(1), substitute)),
+        shard.plannedVoters());
+  }
+
+  @Test
+  void growthGivesEachTargetFewSources() {
+    PlacementModel model = new PlacementModel(1);
+    model.addNodes(39, 3);
+    model.createIndex("{\"number_of_replicas\": 2}", 1);
+    model.addNodes(111, 3);
+    model.runStep();
+
+    List<PlannedMove> moves =
+        PartitionBalancer.planMoves(model.getMap(), model.getIndex(), PlacementModel.EQUAL_SIZES);
+    long sourceCount = moves.stream().map(PlannedMove::source).distinct().count();
+    long targetCount = moves.stream().map(PlannedMove::target).distinct().count();
+
+    assertThat(targetCount).isGreaterThan(30);
+    assertThat(moves.stream().map(move -> List.of(move.source(), move.target())).distinct().count())
+        .isLessThan(sourceCount + targetCount);
   }
 
   private static ShardInfo createShard(int id, ShardInfo neighbor, ShardState state) {

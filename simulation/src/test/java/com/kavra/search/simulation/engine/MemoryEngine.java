@@ -426,9 +426,18 @@ public final class MemoryEngine implements ShardEngine {
 
   /** As in the real engine, a disk that lacks the write reserve already need not keep it. */
   private long computeMaxExportBytes(boolean keepsWriteReserve) {
-    long freeBytes = files.measureFreeBytes();
-    long spareBytes = freeBytes - columns.getRequiredFreeBytes();
-    return Math.min(freeBytes / 2, keepsWriteReserve && spareBytes >= 0 ? spareBytes : freeBytes);
+    long measuredBytes = files.measureFreeBytes();
+    long otherBytes = columns.exportBytes + columns.incomingBytesSupplier.getAsLong();
+    long spareBytes = measuredBytes - columns.getRequiredFreeBytes();
+    long maxBytes = (measuredBytes - otherBytes) / 2;
+    return keepsWriteReserve && spareBytes >= 0
+        ? Math.min(maxBytes, spareBytes - otherBytes)
+        : maxBytes;
+  }
+
+  @Override
+  public long getNodeReclaimingBytes() {
+    return columns.exportBytes;
   }
 
   private CompletableFuture<Void> writeExports(
@@ -442,6 +451,9 @@ public final class MemoryEngine implements ShardEngine {
       return CompletableFuture.failedFuture(
           new IOException("the disk lacks the space for an export of " + sizeBytes + " bytes"));
     }
+    long reservedBytes = columns.isEnforced ? sizeBytes : 0;
+    columns.exportBytes += reservedBytes;
+    columns.reserveExportCount += keepsWriteReserve ? 0 : 1;
     Map<Path, List<MemoryPartition>> contents = new LinkedHashMap<>();
     directories.forEach(
         (partition, directory) ->
@@ -449,10 +461,11 @@ public final class MemoryEngine implements ShardEngine {
                 .computeIfAbsent(directory, _ -> new ArrayList<>())
                 .add(getPartition(partition)));
     return CompletableFuture.runAsync(
-        () ->
-            contents.forEach(
-                (directory, exported) -> new Content(new byte[0], exported).write(directory)),
-        fileExecutor);
+            () ->
+                contents.forEach(
+                    (directory, exported) -> new Content(new byte[0], exported).write(directory)),
+            fileExecutor)
+        .whenComplete((_, _) -> columns.exportBytes -= reservedBytes);
   }
 
   @Override

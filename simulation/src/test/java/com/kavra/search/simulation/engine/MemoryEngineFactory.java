@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Opens {@link MemoryEngine}s, and reads and writes their one kind of file. */
 public final class MemoryEngineFactory implements EngineFactory {
@@ -76,6 +77,14 @@ public final class MemoryEngineFactory implements EngineFactory {
     /** Whether new documents are refused at the limit, and not only past that of one engine. */
     boolean isEnforced;
 
+    /** The bytes that running exports and downloads have yet to write. */
+    long exportBytes;
+
+    LongSupplier incomingBytesSupplier = () -> 0;
+
+    /** The exports that were allowed to take the disk space that writes need. */
+    int reserveExportCount;
+
     long getCheckpointBytes() {
       return isEnforced
           ? openEngines.stream().mapToLong(MemoryEngine::countUnflushedStates).sum()
@@ -125,6 +134,16 @@ public final class MemoryEngineFactory implements EngineFactory {
   public void setColumnLimit(long documentCount) {
     columns.limitBytes = documentCount;
     columns.isEnforced = true;
+  }
+
+  @Override
+  public void setIncomingBytesSupplier(LongSupplier supplier) {
+    columns.incomingBytesSupplier = supplier;
+  }
+
+  /** Returns how many exports were allowed to take the disk space that writes need. */
+  public int getReserveExportCount() {
+    return columns.reserveExportCount;
   }
 
   /** Returns the free disk space without which the node refuses writes. */

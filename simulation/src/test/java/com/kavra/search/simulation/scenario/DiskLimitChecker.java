@@ -14,19 +14,20 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Checks that no copy of a shard or partition takes the disk space that a node needs to accept
- * writes. Clients must not write meanwhile.
+ * Checks that no copy or export of a shard or partition takes the disk space that a node needs to
+ * accept writes. Clients must not write meanwhile.
  *
  * <p>The growth of other files is left out. Logs and metadata are as large as the simulated
- * reserve, and an export may take the reserve after repeated failures.
+ * reserve. A node is no longer checked once an export may take its reserve, after repeated
+ * failures.
  */
 final class DiskLimitChecker {
   private static final int BLOCK_BYTES = 1024;
   private static final Pattern COPIED_FILE =
-      Pattern.compile(".*/(partition-\\d+|(imports|download)/.*)");
+      Pattern.compile(".*/(partition-\\d+|(imports|exports|download)/.*)");
 
   /** {@code minOtherBytes} is the lowest size so far of the files that are no copies. */
-  private record Sample(long freeBytes, long minOtherBytes) {}
+  private record Sample(long freeBytes, long minOtherBytes, int reserveExportCount) {}
 
   private final Map<SimulatedNode, Sample> samplesByNode = new LinkedHashMap<>();
   private final Supplier<String> description;
@@ -39,7 +40,11 @@ final class DiskLimitChecker {
   void addNode(SimulatedNode node) {
     if (!lacksDiskReserve(node)) {
       samplesByNode.put(
-          node, new Sample(node.getMachine().measureFreeBytes(), measureOtherBytes(node)));
+          node,
+          new Sample(
+              node.getMachine().measureFreeBytes(),
+              measureOtherBytes(node),
+              node.getEngines().getReserveExportCount()));
     }
   }
 
@@ -48,6 +53,12 @@ final class DiskLimitChecker {
   }
 
   void checkNodes() {
+    samplesByNode
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getKey().getEngines().getReserveExportCount()
+                    > entry.getValue().reserveExportCount);
     samplesByNode.replaceAll(this::checkNode);
   }
 
@@ -62,7 +73,7 @@ final class DiskLimitChecker {
     assertThat(freeBytes + otherBytes - minOtherBytes)
         .as(() -> "free bytes that copies leave on " + node + ": " + description.get())
         .isGreaterThanOrEqualTo(requiredBytes);
-    return new Sample(freeBytes, minOtherBytes);
+    return new Sample(freeBytes, minOtherBytes, previous.reserveExportCount);
   }
 
   static boolean lacksDiskReserve(SimulatedNode node) {

@@ -8,6 +8,7 @@ import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.model.cluster.NodeInfo;
+import com.kavra.search.model.cluster.NodeState;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.simulation.cluster.SimulatedCluster;
 import com.kavra.search.simulation.cluster.SimulatedNode;
@@ -38,6 +39,9 @@ final class PlacementStepChecker {
   private final Set<NodeId> faultyNodes = new HashSet<>();
   private final Set<NodeId> unusableNodes = new HashSet<>();
 
+  /** The far ends of the links that a fault has cut. */
+  private final Set<NodeId> cutNodes = new HashSet<>();
+
   /** A copy may leave these for another zone, because they refuse writes. */
   private final Set<NodeId> fullNodes = new HashSet<>();
 
@@ -59,6 +63,10 @@ final class PlacementStepChecker {
     }
     faultyNodes.add(node.getId());
     firstMoveIdAfterFault = Long.MAX_VALUE;
+  }
+
+  void recordCutLinks(List<SimulatedNode> farEnds) {
+    farEnds.forEach(node -> cutNodes.add(node.getId()));
   }
 
   /** Call once the controller has had the time to detect the recorded faults. */
@@ -131,7 +139,11 @@ final class PlacementStepChecker {
                     after.id(),
                     map.getSortedNodeNames(after.getVoters()),
                     description.get());
-    List<NodeId> intactVoters = omitNodes(omitNodes(before.getVoters(), faultyNodes), fullNodes);
+    // The controller cannot tell a node that is cut only from itself from one that has failed.
+    List<NodeId> intactVoters =
+        omitNodes(omitNodes(before.getVoters(), faultyNodes), fullNodes).stream()
+            .filter(voter -> !cutNodes.contains(voter) || !isLost(map, voter))
+            .toList();
     // A node that has just joined was usable then, or was chosen before its fault.
     Set<NodeId> unusableVoters = new HashSet<>(unusableNodes);
     unusableVoters.retainAll(before.getVoters());
@@ -142,6 +154,11 @@ final class PlacementStepChecker {
         .as(() -> "zones " + step.get())
         .isGreaterThanOrEqualTo(
             Math.min(countZones(map, intactVoters), countZones(map, after.plannedVoters())));
+  }
+
+  private static boolean isLost(ClusterMap map, NodeId nodeId) {
+    NodeInfo node = map.findNode(nodeId);
+    return node != null && node.state() == NodeState.LOST;
   }
 
   private static List<NodeId> omitNodes(List<NodeId> nodes, Set<NodeId> omitted) {

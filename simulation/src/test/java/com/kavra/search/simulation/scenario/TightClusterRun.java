@@ -208,6 +208,9 @@ final class TightClusterRun {
     List<SimulatedNode> others =
         cluster.getNodes().stream().filter(other -> !other.equals(node)).toList();
     checker.recordFault(node, fault);
+    if (fault == LastingFault.CUT_FROM_OTHER_SHARD) {
+      checker.recordCutLinks(others.subList(0, 2));
+    }
     fault.injectFault(cluster, node, others, others.subList(0, 2));
     runFor(REPAIR_DELAY);
     checker.recordDetection();

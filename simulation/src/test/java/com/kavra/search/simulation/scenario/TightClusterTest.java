@@ -5,7 +5,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@link TightClusterRun} for many seeds. */
 final class TightClusterTest {
@@ -25,9 +24,6 @@ final class TightClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "zones are compared only when a move starts",
-      withExceptions = AssertionError.class)
   void moveKeepsTheZonesOfASourceThatIsRepairedMeanwhile() {
     new TightClusterRun(14).run();
   }
