@@ -250,13 +250,17 @@ final class ClusterMapBuilder {
               number -> new ArrayList<>(getGeneration(assign.indexId(), number).shardsBySlot()))
           .set(assign.partition().slot(), assign.shardId());
     }
-    for (Table.Cell<IndexId, Integer, List<ShardId>> cell : owners.cellSet()) {
-      Generation old = getGeneration(cell.getRowKey(), cell.getColumnKey());
-      editRouting(
-          cell.getRowKey(),
-          routing ->
-              routing.withGeneration(new Generation(old.number(), old.state(), cell.getValue())));
-    }
+    owners
+        .rowMap()
+        .forEach(
+            (indexId, ownersByGeneration) ->
+                ownersByGeneration.forEach(
+                    (number, shardsBySlot) -> {
+                      Generation changed =
+                          new Generation(
+                              number, getGeneration(indexId, number).state(), shardsBySlot);
+                      editRouting(indexId, routing -> routing.withGeneration(changed));
+                    }));
   }
 
   private Generation getGeneration(IndexId indexId, int number) {
