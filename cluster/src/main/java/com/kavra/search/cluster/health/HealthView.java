@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of the cluster as one node sees it.
  *
+ * @param degradedNodeCount the nodes with a replica that are warming up, slow or stopping
  * @param unavailableShards those that hold a partition and have no majority
  * @param problems one sentence for each fault, which stays the same while it lasts
  * @param canServe whether a request is as likely to succeed through this node as through any
@@ -25,12 +26,13 @@ public record HealthView(
     Health health,
     boolean hasController,
     int unreachableNodeCount,
+    int degradedNodeCount,
     List<ShardId> unavailableShards,
     List<String> problems,
     boolean canServe,
     boolean isRefusedACopy) {
   static final HealthView STARTING =
-      new HealthView(Health.RED, false, 0, List.of(), List.of(), false, false);
+      new HealthView(Health.RED, false, 0, 0, List.of(), List.of(), false, false);
 
   /**
    * @param summary null if no controller answers
@@ -49,6 +51,7 @@ public record HealthView(
       return new HealthView(
           Health.RED,
           false,
+          0,
           0,
           List.of(),
           List.of("This node has not joined a cluster"),
@@ -137,6 +140,7 @@ public record HealthView(
         health,
         summary != null,
         unreachableNodes.size(),
+        summary == null ? 0 : summary.degradedNodes().size(),
         unavailableShards.stream().map(ShardInfo::id).toList(),
         problems,
         canServe,

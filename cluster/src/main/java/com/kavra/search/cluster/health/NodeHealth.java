@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.scheduler.SerialExecutor;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ public final class NodeHealth {
 
   private static final int RAMP_STEP_COUNT = 20;
 
+  /** Congestion that lasts for longer is the cluster's overload, and needs this node's capacity. */
+  private static final int MAX_SETBACK_COUNT = 30;
+
+  private record Ramp(Duration stepDuration, BooleanSupplier isCongested) {}
+
   private final SerialExecutor executor;
   private final DoubleConsumer setServingShare;
   private final Consumer<Boolean> setFitToLead;
@@ -29,7 +35,7 @@ public final class NodeHealth {
   private volatile int rampStep = RAMP_STEP_COUNT;
 
   @GuardedBy("this")
-  private @Nullable Duration pendingRampDuration;
+  private @Nullable Ramp pendingRamp;
 
   /**
    * Creates the state of a healthy node.
@@ -81,9 +87,11 @@ public final class NodeHealth {
   /**
    * Raises the node's share of the sub-requests to all of it within {@code rampDuration}, which
    * starts once the node is not {@linkplain #setCompiling compiling}.
+   *
+   * @param isCongested lowers the share by a step in place of raising it, which prolongs the ramp
    */
-  public synchronized void finishWarmUp(Duration rampDuration) {
-    pendingRampDuration = rampDuration;
+  public synchronized void finishWarmUp(Duration rampDuration, BooleanSupplier isCongested) {
+    pendingRamp = new Ramp(rampDuration.dividedBy(RAMP_STEP_COUNT), isCongested);
     startRampIfDue();
   }
 
@@ -102,19 +110,26 @@ public final class NodeHealth {
   }
 
   private synchronized void startRampIfDue() {
-    Duration rampDuration = pendingRampDuration;
-    if (rampDuration != null && !isCompiling) {
-      pendingRampDuration = null;
-      runRampStep(
-          rampDuration.isZero() ? RAMP_STEP_COUNT : 1, rampDuration.dividedBy(RAMP_STEP_COUNT));
+    Ramp ramp = pendingRamp;
+    if (ramp != null && !isCompiling) {
+      pendingRamp = null;
+      runRampStep(ramp, ramp.stepDuration.isZero() ? RAMP_STEP_COUNT : 1, /* setbackCount= */ 0);
     }
   }
 
-  private void runRampStep(int step, Duration stepDuration) {
+  private void runRampStep(Ramp ramp, int step, int setbackCount) {
     rampStep = step;
     applyCondition();
     if (step < RAMP_STEP_COUNT) {
-      executor.schedule(stepDuration, () -> runRampStep(step + 1, stepDuration));
+      executor.schedule(
+          ramp.stepDuration,
+          () -> {
+            if (setbackCount < MAX_SETBACK_COUNT && ramp.isCongested.getAsBoolean()) {
+              runRampStep(ramp, Math.max(1, step - 1), setbackCount + 1);
+            } else {
+              runRampStep(ramp, step + 1, setbackCount);
+            }
+          });
     }
   }
 

@@ -16,19 +16,25 @@ import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Supplies the searches and the replicas with which this node warms up. Thread-safe. */
 public final class WarmUpSource {
 
   private static final int MAX_SAMPLED_PEERS = 2;
+
+  /** Enough to tell which peer is the busiest. */
+  private static final int PROBE_SAMPLE_SIZE = 64;
 
   /** Asks for {@link #isLoading}. Sent from feature version 6. */
   private static final MessageType<Boolean, Boolean> IS_LOADING =
@@ -80,24 +86,41 @@ public final class WarmUpSource {
         .thenApply(answers -> answers.containsValue(true));
   }
 
-  /** Returns recent searches of the busiest of a few nodes that share a shard with this one. */
+  /**
+   * Returns recent searches of the busiest of a few nodes that share a shard with this one. A node
+   * without a replica asks the voters of any shard.
+   */
   public CompletableFuture<SearchSample> fetchPeerSample(int maxCount) {
     // On the control executor, so that the node has started and knows its peers' addresses.
-    return environment
-        .executor()
-        .submit(
-            () ->
-                Stream.concat(
-                        selectPeers(ShardInfo::getVoters),
-                        selectPeers(shard -> shard.membership().searchReplicas().serving()))
-                    .map(peer -> searchService.getReplay().fetchSample(peer, maxCount))
-                    .reduce(
-                        completedFuture(SearchSample.EMPTY),
-                        (first, second) ->
-                            first.thenCombine(
-                                second,
-                                BinaryOperator.maxBy(
-                                    Comparator.comparingDouble(SearchSample::searchesPerSecond)))));
+    return environment.executor().submit(() -> fetchBusiestSample(maxCount));
+  }
+
+  private CompletableFuture<SearchSample> fetchBusiestSample(int maxCount) {
+    List<NodeId> peers =
+        Stream.concat(
+                selectPeers(ShardInfo::getVoters),
+                selectPeers(shard -> shard.membership().searchReplicas().serving()))
+            .toList();
+    List<CompletableFuture<SearchSample>> samples =
+        peers.stream()
+            .map(
+                peer ->
+                    searchService
+                        .getReplay()
+                        .fetchSample(peer, Math.min(maxCount, PROBE_SAMPLE_SIZE)))
+            .toList();
+    return CompletableFuture.allOf(samples.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(
+            _ ->
+                IntStream.range(0, peers.size())
+                    .boxed()
+                    .max(Comparator.comparingDouble(i -> samples.get(i).join().searchesPerSecond()))
+                    .map(
+                        i ->
+                            samples.get(i).join().searches().size() < PROBE_SAMPLE_SIZE
+                                ? samples.get(i)
+                                : searchService.getReplay().fetchSample(peers.get(i), maxCount))
+                    .orElse(completedFuture(SearchSample.EMPTY)));
   }
 
   /** Runs {@code sample} on the replicas of this node, and on no other. */
@@ -108,12 +131,26 @@ public final class WarmUpSource {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Counts the search replicas of the shards that a search of this node reads from other nodes. */
-  public int countRemoteSearchReplicas() {
-    return mapSource.getMap().getShards().stream()
-        .filter(shard -> !shard.membership().isHostedBy(environment.getLocalNodeId()))
-        .mapToInt(shard -> shard.membership().searchReplicas().hosts().size())
-        .sum();
+  /** Returns whether this node would run its own searches without any other node. */
+  public boolean hostsEveryShard() {
+    return streamHostedShards().count() == mapSource.getMap().getShards().size();
+  }
+
+  /** Returns whether the cluster has shards, and this node is to host none of them. */
+  public boolean isSpare() {
+    return !mapSource.getMap().getShards().isEmpty() && streamHostedShards().findAny().isEmpty();
+  }
+
+  /** Counts the reachable nodes that are to host no replica. */
+  public long countSpareNodes() {
+    ClusterMap map = mapSource.getMap();
+    return map.getNodes().stream()
+        .filter(NodeInfo::reachable)
+        .filter(
+            node ->
+                map.getShards().stream()
+                    .noneMatch(shard -> shard.membership().isHostedBy(node.id())))
+        .count();
   }
 
   private boolean hasPendingMerges() {
@@ -125,6 +162,11 @@ public final class WarmUpSource {
     return shardService.getReplicas().stream()
         .mapToLong(replica -> replica.getReport().documentCount())
         .sum();
+  }
+
+  public boolean isCopyingCheckpoint() {
+    return shardService.getReplicas().stream()
+        .anyMatch(replica -> replica.getGroup().isCopyingCheckpoint());
   }
 
   public boolean hostsSearchReplica() {
@@ -176,12 +218,20 @@ public final class WarmUpSource {
   private Stream<NodeId> selectPeers(Function<ShardInfo, List<NodeId>> getHosts) {
     ClusterMap map = mapSource.getMap();
     List<NodeId> identities = listIdentities(map);
-    return map.getShards().stream()
-        .filter(shard -> identities.stream().anyMatch(shard.membership()::isHostedBy))
-        .flatMap(shard -> getHosts.apply(shard).stream())
-        .filter(node -> !identities.contains(node))
-        .distinct()
-        .limit(MAX_SAMPLED_PEERS);
+    List<ShardInfo> hostedShards =
+        map.getShards().stream()
+            .filter(shard -> identities.stream().anyMatch(shard.membership()::isHostedBy))
+            .toList();
+    List<NodeId> peers =
+        (hostedShards.isEmpty() ? map.getShards() : hostedShards)
+            .stream()
+                .flatMap(shard -> getHosts.apply(shard).stream())
+                .filter(node -> !identities.contains(node) && map.isReachable(node))
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+    // Many nodes may warm up at once, and must not all ask the same peers.
+    Collections.rotate(peers, environment.getLocalNodeId().hashCode());
+    return peers.stream().limit(MAX_SAMPLED_PEERS);
   }
 
   /** Returns the id of this node and of the former members with its name. */

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Measures the {@link WorkerLoad} of one node in consecutive windows. Thread-safe. A racing update
@@ -25,27 +26,31 @@ public final class WorkerLoadMeter {
 
   private final int workerCount;
   private final BooleanSupplier isShedding;
-  private final LongAdder busyNanos = new LongAdder();
+  private final LongSupplier totalIdleNanos;
+  private final LongAdder spareNanos = new LongAdder();
   private volatile long windowStartNanos;
   private volatile long minWaitNanos = NO_WAIT;
 
   /** Stops at {@link #MIN_WAIT_COUNT}, so that busy workers do not write to it. */
   private volatile int waitCount;
 
-  /**
-   * The recent idle time of one worker. Work that arrives late, as after a stalled read barrier,
-   * leaves the workers idle and then queues for at most as long, which is no overload.
-   */
+  @GuardedBy("this")
+  private long lastTotalIdleNanos;
+
   @GuardedBy("this")
   private double idleNanos;
 
   private volatile WorkerLoad load = WorkerLoad.IDLE;
 
   /**
+   * @param totalIdleNanos the sum of the times for which the workers have had no work
    * @param isShedding whether the {@link LoadShedder} of the measured queue rejects requests
    */
-  public WorkerLoadMeter(int workerCount, BooleanSupplier isShedding, long nowNanos) {
+  public WorkerLoadMeter(
+      int workerCount, LongSupplier totalIdleNanos, BooleanSupplier isShedding, long nowNanos) {
     this.workerCount = workerCount;
+    this.totalIdleNanos = totalIdleNanos;
+    lastTotalIdleNanos = totalIdleNanos.getAsLong();
     this.isShedding = isShedding;
     windowStartNanos = nowNanos;
   }
@@ -61,9 +66,9 @@ public final class WorkerLoadMeter {
     }
   }
 
-  /** Records that a step has occupied a worker for {@code elapsedNanos}. */
-  public void recordStep(long elapsedNanos) {
-    busyNanos.add(elapsedNanos);
+  /** Records a step whose time counts as idle, because its task yields to the measured ones. */
+  public void recordYieldingStep(long elapsedNanos) {
+    spareNanos.add(elapsedNanos);
   }
 
   /** Returns the load of the last complete window. */
@@ -84,17 +89,23 @@ public final class WorkerLoadMeter {
       return;
     }
     double windowNanos = (double) (nowNanos - windowStartNanos);
-    double busyShare = Math.min(1, (double) busyNanos.sumThenReset() / workerCount / windowNanos);
+    long newTotalIdleNanos = totalIdleNanos.getAsLong();
+    long unusedNanos = newTotalIdleNanos - lastTotalIdleNanos + spareNanos.sumThenReset();
+    lastTotalIdleNanos = newTotalIdleNanos;
+    double idleShare = Math.clamp((double) unusedNanos / workerCount / windowNanos, 0, 1);
     long waitNanos = minWaitNanos == NO_WAIT ? 0 : minWaitNanos;
     windowStartNanos = nowNanos;
     minWaitNanos = NO_WAIT;
     waitCount = 0;
-    idleNanos *= StrictMath.exp(-windowNanos / IDLE_MEMORY_NANOS);
-    if (waitNanos < WorkerLoad.MIN_STANDING_DELAY_NANOS) {
-      idleNanos = Math.min(MAX_IDLE_NANOS, idleNanos + (1 - busyShare) * windowNanos);
-    }
-    long standingDelayNanos =
-        Math.max(Math.min(waitNanos, WorkerLoad.TARGET_DELAY_NANOS), waitNanos - (long) idleNanos);
-    load = new WorkerLoad((int) (100 * busyShare), standingDelayNanos, isShedding.getAsBoolean());
+    idleNanos =
+        Math.min(
+            MAX_IDLE_NANOS,
+            idleNanos * StrictMath.exp(-windowNanos / IDLE_MEMORY_NANOS) + idleShare * windowNanos);
+    load =
+        new WorkerLoad(
+            (int) Math.round(100 * (1 - idleShare)),
+            waitNanos,
+            (long) idleNanos,
+            isShedding.getAsBoolean());
   }
 }

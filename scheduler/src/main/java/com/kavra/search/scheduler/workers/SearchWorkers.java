@@ -93,8 +93,6 @@ final class SearchWorkers implements AutoCloseable {
     this.demotedTaskConsumer = demotedTaskConsumer;
     coldCode = new ColdCodeDetector(clock);
     levels = new CostLevels(clock);
-    loadMeter =
-        new WorkerLoadMeter(workerCount, this::isMeasuredLevelShedding, clock.getMonotonicNanos());
     pool =
         new WorkerPool(
             workerCount,
@@ -102,6 +100,12 @@ final class SearchWorkers implements AutoCloseable {
             "search-",
             workDecorator.apply(new Work()),
             monitor);
+    loadMeter =
+        new WorkerLoadMeter(
+            workerCount,
+            pool::getTotalIdleNanos,
+            this::isMeasuredLevelShedding,
+            clock.getMonotonicNanos());
   }
 
   /** Queues a new task, or returns false if there is no room. */
@@ -321,7 +325,7 @@ final class SearchWorkers implements AutoCloseable {
       if (entry.hasEnded() || entry.isExpensive()) {
         dispatchTask(entry);
       } else {
-        loadMeter.recordStep(runSlice(entry, startNanos));
+        runSlice(entry, startNanos);
       }
     }
 
@@ -350,8 +354,8 @@ final class SearchWorkers implements AutoCloseable {
       }
       long elapsedNanos = runSlice(entry, startNanos);
       // The time of an overloaded costlier level is available to the measured one.
-      if (isMeasured || !queue.isShedding(startNanos) || isMeasuredLevelShedding()) {
-        loadMeter.recordStep(elapsedNanos);
+      if (!isMeasured && queue.isShedding(startNanos) && !isMeasuredLevelShedding()) {
+        loadMeter.recordYieldingStep(elapsedNanos);
       }
       return elapsedNanos;
     }

@@ -106,6 +106,16 @@ final class WorkerPool implements AutoCloseable {
     }
   }
 
+  /** Returns the sum of the times for which the workers have been parked or not started. */
+  long getTotalIdleNanos() {
+    long nowNanos = System.nanoTime();
+    long totalNanos = 0;
+    for (Worker worker : workers) {
+      totalNanos += worker.getIdleNanos(nowNanos);
+    }
+    return totalNanos;
+  }
+
   /** Makes every worker exit after its current step. Queued tasks are dropped. */
   @Override
   public void close() {
@@ -135,6 +145,11 @@ final class WorkerPool implements AutoCloseable {
 
     private final AtomicReference<State> state = new AtomicReference<>(State.NOT_STARTED);
 
+    /** The idle time that has ended. A racing reader misses the newest period once. */
+    private volatile long pastIdleNanos;
+
+    private volatile long idleStartNanos = System.nanoTime();
+
     Worker(int index, String threadName) {
       this.index = index;
       thread = new WorkerThread(threadName, priority, this::runSteps);
@@ -160,10 +175,18 @@ final class WorkerPool implements AutoCloseable {
       }
     }
 
+    long getIdleNanos(long nowNanos) {
+      return pastIdleNanos + (state.get() == State.RUNNING ? 0 : nowNanos - idleStartNanos);
+    }
+
     boolean tryActivate(State expectedState) {
-      boolean activated =
-          state.get() == expectedState && state.compareAndSet(expectedState, State.RUNNING);
+      if (state.get() != expectedState) {
+        return false;
+      }
+      long totalIdleNanos = getIdleNanos(System.nanoTime());
+      boolean activated = state.compareAndSet(expectedState, State.RUNNING);
       if (activated) {
+        pastIdleNanos = totalIdleNanos;
         awakeCount.incrementAndGet();
       }
       return activated;
@@ -194,6 +217,7 @@ final class WorkerPool implements AutoCloseable {
     }
 
     private void awaitWork() {
+      idleStartNanos = System.nanoTime();
       state.set(State.PARKED);
       awakeCount.decrementAndGet();
       while (state.get() == State.PARKED && !work.isAvailable(index) && !closed) {

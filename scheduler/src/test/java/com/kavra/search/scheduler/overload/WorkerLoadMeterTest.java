@@ -8,13 +8,15 @@ import org.junit.jupiter.api.Test;
 final class WorkerLoadMeterTest {
   private static final long MILLISECOND = Duration.ofMillis(1).toNanos();
 
-  private final WorkerLoadMeter meter = new WorkerLoadMeter(2, () -> false, 0);
   private long nowNanos;
+  private long totalIdleNanos;
+  private final WorkerLoadMeter meter =
+      new WorkerLoadMeter(2, () -> totalIdleNanos, () -> false, 0);
 
   @Test
   void reportsTheBusyShareOfAllWorkers() {
-    assertThat(runTasks(100, /* busyWorkerCount= */ 1, /* waitMillis= */ 0))
-        .isEqualTo(new WorkerLoad(50, 0, false));
+    assertThat(runTasks(100, /* busyWorkerCount= */ 1, /* waitMillis= */ 0).busyPercent())
+        .isEqualTo(50);
   }
 
   @Test
@@ -23,7 +25,8 @@ final class WorkerLoadMeterTest {
 
     WorkerLoad load = runTasks(100, /* busyWorkerCount= */ 2, /* waitMillis= */ 50);
 
-    assertThat(load.standingDelayNanos()).isEqualTo(WorkerLoad.TARGET_DELAY_NANOS);
+    assertThat(load.deductIdleTime(1).standingDelayNanos())
+        .isEqualTo(WorkerLoad.TARGET_DELAY_NANOS);
   }
 
   @Test
@@ -32,7 +35,8 @@ final class WorkerLoadMeterTest {
 
     WorkerLoad load = runTasks(5000, /* busyWorkerCount= */ 2, /* waitMillis= */ 50);
 
-    assertThat(load.standingDelayNanos()).isBetween(49 * MILLISECOND, 50 * MILLISECOND);
+    assertThat(load.deductIdleTime(1).standingDelayNanos())
+        .isBetween(49 * MILLISECOND, 50 * MILLISECOND);
   }
 
   /** Starts one task in each millisecond, and returns the last load. */
@@ -41,7 +45,7 @@ final class WorkerLoadMeterTest {
     for (int i = 0; i < taskCount; i++) {
       nowNanos += MILLISECOND;
       meter.recordWait(waitMillis * MILLISECOND);
-      meter.recordStep(busyWorkerCount * MILLISECOND);
+      totalIdleNanos += (2 - busyWorkerCount) * MILLISECOND;
       load = meter.getLoad(nowNanos);
     }
     return load;

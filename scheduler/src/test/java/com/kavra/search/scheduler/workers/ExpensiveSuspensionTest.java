@@ -11,13 +11,14 @@ import org.junit.jupiter.api.Test;
 final class ExpensiveSuspensionTest {
   /** A coordinator begins to refuse searches only above this load. */
   private static final WorkerLoad FULL_LOAD =
-      new WorkerLoad(100, WorkerLoad.TARGET_DELAY_NANOS, false);
+      new WorkerLoad(100, WorkerLoad.TARGET_DELAY_NANOS, 0, false);
 
   private final ExpensiveSuspension suspension = new ExpensiveSuspension(0);
 
   @Test
   void busyWorkersWithoutAStandingQueueSuspendNothing() {
-    assertThat(suspension.updateState(new WorkerLoad(100, 0, false), 1)).isEqualTo(State.RUNNING);
+    assertThat(suspension.updateState(new WorkerLoad(100, 0, 0, false), 1))
+        .isEqualTo(State.RUNNING);
   }
 
   @Test

@@ -75,6 +75,7 @@ final class NodeInstance implements Closeable {
   private final NodeSecurity security;
   private final HttpServer httpServer;
   private final StopAnnouncement stopAnnouncement;
+  private final HealthMonitor healthMonitor;
 
   private NodeInstance(NodeConfig config, CompletableFuture<Void> stopRequest, Closer closer)
       throws IOException {
@@ -180,11 +181,17 @@ final class NodeInstance implements Closeable {
     stopAnnouncement =
         new StopAnnouncement(
             clusterNode.getHealth(), config.stopDelay(), config.isStopDelayConfigured());
+    healthMonitor =
+        HealthMonitor.start(
+            clusterNode.getEnvironment(),
+            clusterNode.getMapSource(),
+            clusterNode.getReplicationService()::listAwaitedVoters);
     Router router =
         createRouter(
             config, clusterNode, scheduler, cache, responseCounts, sockets.getMessageCounts());
     NodeWarmUp warmUp =
-        closer.register(new NodeWarmUp(clusterNode, router, scheduler, config.dataDirectory()));
+        closer.register(
+            new NodeWarmUp(clusterNode, healthMonitor, router, scheduler, config.dataDirectory()));
     warmUp.awaitStartup(stopRequest);
     httpServer = HttpServer.start(security.getHttpConfig(), router, scheduler, responseCounts);
     closer.register(httpServer::close);
@@ -318,13 +325,7 @@ final class NodeInstance implements Closeable {
             node.getShardService(),
             messageCounts,
             node.getCapacityMeter(),
-            new Readiness(
-                node,
-                HealthMonitor.start(
-                    node.getEnvironment(),
-                    node.getMapSource(),
-                    node.getReplicationService()::listAwaitedVoters),
-                stopAnnouncement),
+            new Readiness(node, healthMonitor, stopAnnouncement),
             responseCounts,
             security::getStatus,
             config.dataDirectory()));

@@ -3,6 +3,7 @@ package com.kavra.search.server.warmup;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.health.NodeCondition;
 import com.kavra.search.cluster.health.NodeHealth;
 import com.kavra.search.cluster.node.ClusterNode;
@@ -11,6 +12,7 @@ import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.scheduler.JvmThreads;
 import com.kavra.search.scheduler.Scheduler;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import com.kavra.search.server.http.Role;
 import com.kavra.search.server.http.Router;
 import java.io.Closeable;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>At its start: the peers' searches or, if they have none, those that it has stored.
+ *   <li>At its start without a replica: the peers' searches, as their coordinator.
  *   <li>When it gets its first search replica or replaces a lost disk: the peers' searches.
  *   <li>When it holds a large index that nobody searches or loads, as after a bulk load: synthetic
  *       searches. It stays in service meanwhile, because its peers are as cold.
@@ -42,7 +45,12 @@ public final class NodeWarmUp implements Closeable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeWarmUp.class);
   private static final Duration MAX_STARTUP_DELAY = Duration.ofSeconds(75);
+
+  /** A replica that is downloading a checkpoint is awaited for longer. */
   private static final Duration REPLICA_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Loads the classes of a node without a replica, and compiles its most frequent methods. */
+  private static final Duration SPARE_WARM_UP_DURATION = Duration.ofSeconds(15);
 
   /** After a crash of the cluster, one lost shard would keep every node unready for this long. */
   private static final Duration OUTAGE_REPLICA_TIMEOUT = Duration.ofSeconds(60);
@@ -53,6 +61,7 @@ public final class NodeWarmUp implements Closeable {
   private static final Duration STORE_INTERVAL = Duration.ofSeconds(20);
   private static final Duration MAX_RAMP_DELAY = Duration.ofSeconds(30);
   private static final int RAMP_DURATION_DIVISOR = 3;
+  private static final int MAX_RAMP_BUSY_PERCENT = 70;
   private static final Duration MAX_COMPILATION_WAIT = Duration.ofSeconds(90);
   private static final int LARGE_REPLICA_DOCUMENT_COUNT = 250_000;
 
@@ -64,6 +73,7 @@ public final class NodeWarmUp implements Closeable {
   private final ClusterNode node;
   private final WarmUpSource source;
   private final NodeHealth health;
+  private final HealthMonitor healthMonitor;
   private final Router router;
   private final Scheduler scheduler;
   private final StoredSearches storedSearches;
@@ -77,8 +87,14 @@ public final class NodeWarmUp implements Closeable {
   private boolean hasLoweredCompilerPriority;
 
   /** Starts the warm-up that follows a start. The caller has marked {@code node} as cold. */
-  public NodeWarmUp(ClusterNode node, Router router, Scheduler scheduler, Path dataDirectory) {
+  public NodeWarmUp(
+      ClusterNode node,
+      HealthMonitor healthMonitor,
+      Router router,
+      Scheduler scheduler,
+      Path dataDirectory) {
     this.node = node;
+    this.healthMonitor = healthMonitor;
     this.source = node.getWarmUpSource();
     this.health = node.getHealth();
     this.router = router;
@@ -103,10 +119,14 @@ public final class NodeWarmUp implements Closeable {
 
   private void runUntilClosed() {
     try {
-      boolean hasReceivedCopy = isReceivingCopy();
       SearchSample storedSample = storedSearches.readSample();
       boolean needsSyntheticSearches = storedSample.searches().isEmpty();
-      warmUpOutOfService(storedSample);
+      boolean hasReceivedCopy = false;
+      if (waitUntilJoined()) {
+        warmUpSpare();
+        hasReceivedCopy = isReceivingCopy();
+        warmUpOutOfService(storedSample);
+      }
       Stopwatch sinceStore = Stopwatch.createStarted();
       while (true) {
         var _ = mapChanges.tryAcquire(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
@@ -155,10 +175,52 @@ public final class NodeWarmUp implements Closeable {
     return source.hostsSearchReplica() || source.isReplacingFormerMember();
   }
 
+  /**
+   * Returns true, and leaves the node cold, unless it is a new node of a cluster without shards. A
+   * new node is not cold while it waits, because it may have to lead the metadata group.
+   */
+  private boolean waitUntilJoined() throws InterruptedException {
+    // On the control executor, so that the node has read its stored map.
+    if (CompletableFuture.supplyAsync(this::hasJoined, node.getEnvironment().executor()).join()) {
+      return true;
+    }
+    health.finishWarmUp(Duration.ZERO, () -> false);
+    startupCompletion.countDown();
+    while (!hasJoined()) {
+      mapChanges.acquire();
+    }
+    boolean hasShards = !node.getMapSource().getMap().getShards().isEmpty();
+    if (hasShards) {
+      health.beginWarmUp();
+    }
+    return hasShards;
+  }
+
+  private boolean hasJoined() {
+    return node.getMapSource().getMap().getVersion() > 0;
+  }
+
+  /**
+   * Keeps a node without a replica unready while it coordinates its peers' searches. Ends at once
+   * if they are idle.
+   */
+  private void warmUpSpare() throws InterruptedException {
+    if (source.isSpare()
+        && source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE / 4).join().searchesPerSecond()
+            > WarmUpRunner.COLD_SEARCHES_PER_SECOND) {
+      startupCompletion.countDown();
+      runTask(
+          runner -> runner.runCoordinatedSearches(runner.startTimeLimit(SPARE_WARM_UP_DURATION)));
+    }
+  }
+
   /** Ends at once if the peers are idle and {@code storedSample} is empty. */
   private void warmUpOutOfService(SearchSample storedSample) throws InterruptedException {
     health.beginWarmUp();
-    SearchSample peerSample = source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
+    SearchSample peerSample =
+        source.isSpare() && !source.isReplacingFormerMember()
+            ? SearchSample.EMPTY
+            : source.fetchPeerSample(WarmUpRunner.SAMPLE_SIZE).join();
     boolean isClusterBusy = peerSample.searchesPerSecond() >= WarmUpRunner.BUSY_SEARCHES_PER_SECOND;
     Duration peerSearchDuration = Duration.ZERO;
     if (isClusterBusy) {
@@ -174,12 +236,18 @@ public final class NodeWarmUp implements Closeable {
         waitForReplicas(OUTAGE_REPLICA_TIMEOUT);
         runTask(runner -> runner.runStoredSearches(storedSample));
       } else if (!peerSample.searches().isEmpty()) {
-        waitForReplicas(REPLICA_TIMEOUT);
+        if (isReceivingCopy()) {
+          runTask(runner -> runner.runCoordinatedSearches(() -> !areReplicasSettled()));
+        }
+        do {
+          waitForReplicas(REPLICA_TIMEOUT);
+        } while (!areReplicasSettled() && source.isCopyingCheckpoint());
         peerSearchDuration = runTask(runner -> runner.runPeerSearches(isClusterBusy));
       }
     } finally {
       health.setCompiling(isClusterBusy);
-      health.finishWarmUp(peerSearchDuration.dividedBy(RAMP_DURATION_DIVISOR));
+      health.finishWarmUp(
+          peerSearchDuration.dividedBy(RAMP_DURATION_DIVISOR), this::areWorkersCongested);
       startupCompletion.countDown();
     }
     if (isClusterBusy) {
@@ -224,7 +292,18 @@ public final class NodeWarmUp implements Closeable {
   }
 
   private void waitForReplicas(Duration timeout) throws InterruptedException {
-    waitUntil(() -> source.areReplicasServing() || node.getIdentityLoss().isDone(), timeout);
+    waitUntil(this::areReplicasSettled, timeout);
+  }
+
+  private boolean areReplicasSettled() {
+    return source.areReplicasServing() || node.getIdentityLoss().isDone();
+  }
+
+  /** A node whose workers have a queue is not ready for a larger share of the searches. */
+  private boolean areWorkersCongested() {
+    WorkerLoad load = scheduler.getWorkerLoad();
+    return load.standingDelayNanos() >= WorkerLoad.MIN_STANDING_DELAY_NANOS
+        || load.busyPercent() > MAX_RAMP_BUSY_PERCENT;
   }
 
   /** Returns how long {@code task} took. */
@@ -235,7 +314,8 @@ public final class NodeWarmUp implements Closeable {
         WarmUpWriter writer =
             new WarmUpWriter(
                 node.getWriteCoordinator()::write, node.getMapSource()::getMap, scheduler)) {
-      task.runSearches(new WarmUpRunner(node, client, writer, scheduler.getWorkerCount()));
+      task.runSearches(
+          new WarmUpRunner(node, healthMonitor, client, writer, scheduler.getWorkerCount()));
       LOGGER.info("Warmed up with {} searches in {}", client.getSentCount(), stopwatch);
     } catch (IOException | ExecutionException e) {
       LOGGER.info("The warm-up ended early: {}", e.toString());

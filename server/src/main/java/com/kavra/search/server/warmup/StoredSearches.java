@@ -46,7 +46,7 @@ final class StoredSearches {
   /** Omits the compiled requests, whose format belongs to this release. */
   void writeSample(SearchSample sample) {
     List<SearchSample.Search> bodies =
-        sample.searches().stream()
+        sample.listSearchesWithJson().stream()
             .map(search -> SearchSample.Search.ofBody(search.indexName(), search.json()))
             .toList();
     try {

@@ -3,8 +3,9 @@ package com.kavra.search.server.warmup;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
-import com.kavra.search.cluster.node.WarmUpSource;
 import com.kavra.search.cluster.search.query.SearchSample;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.codec.Json;
@@ -20,12 +21,17 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Runs the searches of one warm-up, from one of three sources. Each method blocks. */
-record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, int workerCount) {
+record WarmUpRunner(
+    ClusterNode node,
+    HealthMonitor healthMonitor,
+    WarmUpClient client,
+    WarmUpWriter writer,
+    int workerCount) {
 
   /** From this rate of a node on, its warm-up ends when the compiler is idle, not after a count. */
   static final int BUSY_SEARCHES_PER_SECOND = 1000;
 
-  static final int SAMPLE_SIZE = 512;
+  static final int SAMPLE_SIZE = 1024;
 
   static final Duration MAX_DURATION = Duration.ofSeconds(45);
 
@@ -45,11 +51,19 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   /** Leaves the compiler, which has a lower priority than searches, about half of the CPU. */
   private static final double MAX_SEARCHES_PER_CORE_SECOND = 350;
 
+  /** All nodes that warm up together add this share to the searches that a peer serves. */
+  private static final double PEER_LOAD_SHARE = 0.25;
+
+  private static final double MIN_SHARED_SEARCHES_PER_SECOND = 20;
+
+  /** Each sample takes at least this long, which bounds the peers' work for the samples. */
+  private static final double MIN_SAMPLE_SECONDS = 0.25;
+
   /** The sub-requests that each node gets if all send synthetic searches. */
   private static final double SYNTHETIC_SEARCHES_PER_SECOND = 600;
 
   /** Twice the calls after which the JVM optimizes a method. */
-  private static final int SYNTHETIC_SEARCH_COUNT = 10_000;
+  private static final int OPTIMIZED_SEARCH_COUNT = 10_000;
 
   private static final Duration MAX_SYNTHETIC_DURATION = Duration.ofMinutes(1);
   private static final Duration SYNTHETIC_RETRY_DELAY = Duration.ofSeconds(1);
@@ -58,7 +72,8 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   private static final int MAX_CLIENT_SEARCH_COUNT = 10;
 
   /**
-   * Runs the peers' current searches. Each sample is new, so that few are answered from a cache.
+   * Runs the peers' current searches, on this node's replicas and through its HTTP code. Each
+   * sample is new, so that few are answered from a cache.
    */
   void runPeerSearches(boolean isClusterBusy)
       throws IOException, ExecutionException, InterruptedException {
@@ -66,11 +81,10 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
     CompilerActivity compiler = new CompilerActivity();
     int searchCount = 0;
     while (mayContinue.getAsBoolean()) {
-      SearchSample sample =
-          node.getWarmUpSource()
-              .fetchPeerSample(searchCount == 0 ? MIN_SEARCH_COUNT : SAMPLE_SIZE)
-              .get();
-      sendPeerSample(sample, mayContinue);
+      SearchSample sample = fetchSample(searchCount == 0 ? MIN_SEARCH_COUNT : SAMPLE_SIZE);
+      Future<Void> localReplay = node.getWarmUpSource().replayLocally(sample);
+      List<SearchSample.Search> sent = sendPeerSample(sample, mayContinue);
+      localReplay.get();
       searchCount += sample.searches().size();
       double excessRate = sample.searchesPerSecond() - COLD_SEARCHES_PER_SECOND;
       if (isClusterBusy && excessRate > 0
@@ -78,8 +92,27 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
           : searchCount >= SECONDS_OF_PEER_LOAD * excessRate) {
         return;
       }
-      sendWrites(sample.searches(), mayContinue);
+      sendWrites(sent, mayContinue);
     }
+  }
+
+  /**
+   * Coordinates the peers' current searches and some writes, while {@code mayContinue} holds. For a
+   * node whose replicas do not serve yet.
+   */
+  void runCoordinatedSearches(BooleanSupplier mayContinue)
+      throws IOException, ExecutionException, InterruptedException {
+    while (mayContinue.getAsBoolean() && client.getSentCount() < OPTIMIZED_SEARCH_COUNT) {
+      SearchSample sample = fetchSample(SAMPLE_SIZE / 4);
+      if (sample.searchesPerSecond() <= COLD_SEARCHES_PER_SECOND) {
+        return;
+      }
+      sendWrites(sendPeerSample(sample, mayContinue), mayContinue);
+    }
+  }
+
+  private SearchSample fetchSample(int maxCount) throws ExecutionException, InterruptedException {
+    return node.getWarmUpSource().fetchPeerSample(maxCount).get();
   }
 
   /** Repeats the searches of {@code sample}. */
@@ -113,7 +146,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
             / Math.max(1, node.getMapSource().getMap().getShards(index.id()).size());
     long maxClientSearchCount = countClientSearches() + MAX_CLIENT_SEARCH_COUNT;
     while (mayContinue.getAsBoolean()
-        && client.getSentCount() < SYNTHETIC_SEARCH_COUNT
+        && client.getSentCount() < OPTIMIZED_SEARCH_COUNT
         && countClientSearches() < maxClientSearchCount
         && !isNodeBusy()) {
       List<SearchSample.Search> searches =
@@ -131,9 +164,10 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
         >= BUSY_SEARCHES_PER_SECOND;
   }
 
+  /** Sends the bulk requests that are due after {@code searches}, which have just been sent. */
   private void sendWrites(List<SearchSample.Search> searches, BooleanSupplier mayContinue)
       throws IOException {
-    for (int i = 0;
+    for (int i = (int) (client.getSentCount() % SEARCHES_PER_BULK_REQUEST);
         i < searches.size() && mayContinue.getAsBoolean();
         i += SEARCHES_PER_BULK_REQUEST) {
       writer.sendUpdates(searches.get(i).indexName());
@@ -141,7 +175,7 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
   }
 
   /** Returns a condition that holds for {@code limit}, unless the node is expelled. */
-  private BooleanSupplier startTimeLimit(Duration limit) {
+  BooleanSupplier startTimeLimit(Duration limit) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     return () -> !node.getIdentityLoss().isDone() && stopwatch.elapsed().compareTo(limit) < 0;
   }
@@ -159,21 +193,22 @@ record WarmUpRunner(ClusterNode node, WarmUpClient client, WarmUpWriter writer, 
         - client.getSentCount();
   }
 
-  /**
-   * Search replicas join many at a time, so they share the rate, and run the rest on their own
-   * shards.
-   */
-  private void sendPeerSample(SearchSample sample, BooleanSupplier mayContinue)
+  /** Sends some searches of {@code sample} through this node's HTTP code, and returns them. */
+  private List<SearchSample.Search> sendPeerSample(SearchSample sample, BooleanSupplier mayContinue)
       throws ExecutionException, InterruptedException {
-    WarmUpSource source = node.getWarmUpSource();
-    int nodeCount = 1 + (source.hostsSearchReplica() ? source.countRemoteSearchReplicas() : 0);
-    Future<Void> localReplay = source.replayLocally(nodeCount == 1 ? SearchSample.EMPTY : sample);
-    List<SearchSample.Search> searches = sample.searches();
-    client.sendSearches(
-        searches.subList(0, Math.ceilDiv(searches.size(), nodeCount)),
-        computeRate(sample) / nodeCount,
-        mayContinue);
-    localReplay.get();
+    double rate = computeRate(sample);
+    if (!node.getWarmUpSource().hostsEveryShard()) {
+      long coldNodeCount =
+          node.getWarmUpSource().countSpareNodes() + healthMonitor.getView().degradedNodeCount();
+      double sharedRate = PEER_LOAD_SHARE * sample.searchesPerSecond() / Math.max(1, coldNodeCount);
+      rate = Math.clamp(sharedRate, MIN_SHARED_SEARCHES_PER_SECOND, rate);
+    }
+    List<SearchSample.Search> searches =
+        Streams.stream(Iterables.cycle(sample.listSearchesWithJson()))
+            .limit((long) Math.ceil(rate * MIN_SAMPLE_SECONDS) + 1)
+            .toList();
+    client.sendSearches(searches, rate, mayContinue);
+    return searches;
   }
 
   /** Keeps to half of the sampled rate, because a search also visits the shards of other nodes. */

@@ -28,7 +28,7 @@ final class LeadershipTransferScenarioTest {
     runSeconds(1);
     assertThat(followers).noneMatch(this::tryTransferTo);
 
-    getHealth(followers.getFirst()).finishWarmUp(Duration.ZERO);
+    getHealth(followers.getFirst()).finishWarmUp(Duration.ZERO, () -> false);
     runSeconds(1);
     assertThat(tryTransferTo(followers.getFirst())).isTrue();
   }

@@ -306,7 +306,7 @@ final class SlowNodeScenarioTest {
     health.beginWarmUp();
     assertThat(scenario.fetchHealth()).as("during the warm-up").isEqualTo(Health.YELLOW);
 
-    health.finishWarmUp(Duration.ofSeconds(10));
+    health.finishWarmUp(Duration.ofSeconds(10), () -> false);
     runSeconds(8);
     assertThat(scenario.fetchHealth()).as("during the ramp").isEqualTo(Health.YELLOW);
 
@@ -327,13 +327,29 @@ final class SlowNodeScenarioTest {
 
     health.beginWarmUp();
     health.setCompiling(true);
-    health.finishWarmUp(Duration.ofSeconds(2));
+    health.finishWarmUp(Duration.ofSeconds(2), () -> false);
     runSeconds(3);
 
     assertThat(health.getCondition()).isEqualTo(NodeCondition.COLD);
 
     health.setCompiling(false);
     runSeconds(3);
+
+    assertThat(health.getCondition()).isEqualTo(NodeCondition.HEALTHY);
+  }
+
+  @Test
+  void congestionProlongsTheRampForALimitedTime() {
+    scenario = new SingleShardScenario(1, 3);
+    NodeHealth health = scenario.getVoters().getFirst().getClusterNode().getHealth();
+
+    health.beginWarmUp();
+    health.finishWarmUp(Duration.ofSeconds(2), /* isCongested= */ () -> true);
+    runSeconds(4);
+
+    assertThat(health.getCondition()).isEqualTo(NodeCondition.COLD);
+
+    runSeconds(2);
 
     assertThat(health.getCondition()).isEqualTo(NodeCondition.HEALTHY);
   }

@@ -58,8 +58,8 @@ final class PeerState {
   private volatile long reportExpiryNanos;
   private volatile boolean reportedOverloaded;
   private volatile long overloadExpiryNanos;
-  private volatile WorkerLoad workerLoad = WorkerLoad.IDLE;
-  private volatile long workerLoadExpiryNanos;
+  private volatile @Nullable WorkerLoad workerLoad;
+  private volatile long workerLoadNanos;
   private volatile long lagExpiryNanos;
   private volatile int responseCountAtLag = -1;
   private volatile int servingPercent = UNKNOWN_PERCENT;
@@ -79,7 +79,6 @@ final class PeerState {
     reportExpiryNanos = nowNanos;
     nextPercentRequestNanos = nowNanos;
     overloadExpiryNanos = nowNanos;
-    workerLoadExpiryNanos = nowNanos;
     lagExpiryNanos = nowNanos;
   }
 
@@ -148,13 +147,15 @@ final class PeerState {
       workerLoad = load;
     } else if (response.body() != null) {
       long waitNanos = Math.min(delayNanos, response.timing().queueNanos());
-      workerLoad = new WorkerLoad(waitNanos == 0 ? 50 : 100, waitNanos, /* isOverloaded= */ false);
+      workerLoad =
+          new WorkerLoad(
+              waitNanos == 0 ? 50 : 100, waitNanos, /* idleNanos= */ 0, /* isOverloaded= */ false);
     } else if (response.status() == ReadResponse.Status.OVERLOADED && delayNanos > 0) {
-      workerLoad = new WorkerLoad(100, delayNanos, /* isOverloaded= */ true);
+      workerLoad = new WorkerLoad(100, delayNanos, /* idleNanos= */ 0, /* isOverloaded= */ true);
     } else {
       return;
     }
-    workerLoadExpiryNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    workerLoadNanos = nowNanos;
   }
 
   void recordLoad(long queueDelayNanos, boolean overloaded, long nowNanos) {
@@ -179,14 +180,16 @@ final class PeerState {
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
   }
 
-  /** Returns null unless the node has recently reported its load. */
-  @Nullable WorkerLoad findWorkerLoad(long nowNanos) {
-    return nowNanos - workerLoadExpiryNanos < 0 ? workerLoad : null;
+  /** Returns null unless the node has reported its load since {@code sinceNanos}. */
+  @Nullable WorkerLoad findWorkerLoad(long sinceNanos) {
+    return workerLoadNanos - sinceNanos >= 0 ? workerLoad : null;
   }
 
   /** Returns whether the node takes a full share of the reads, so that its idle time is usable. */
   boolean isInFullService() {
-    return !suspected && servingPercent == 100 && !weight.isSlow();
+    return !suspected
+        && (servingPercent == 100 || servingPercent == UNKNOWN_PERCENT)
+        && !weight.isSlow();
   }
 
   /**

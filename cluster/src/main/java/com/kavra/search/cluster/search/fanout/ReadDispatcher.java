@@ -147,18 +147,6 @@ public final class ReadDispatcher {
   }
 
   /**
-   * Returns over how many replicas of a shard of {@code plan} the coordinators spread their frames.
-   */
-  public static int countPreferredReplicas(ClusterMap map, ReadPlan plan) {
-    ReadPlan.Route route = plan.routes().getFirst();
-    return Math.max(
-        1,
-        route.replicas().size()
-            - ReplicaSelector.countSparedVoters(
-                route.target().shardId(), route.replicas().size(), map));
-  }
-
-  /**
    * Records that another node has chosen this one as the coordinator at {@code rank} of {@code
    * count}.
    */
@@ -217,7 +205,9 @@ public final class ReadDispatcher {
       long nowNanos = getNowNanos();
       getCredit(plan.index().id())
           .updateRate(
-              roundNanos, () -> ReportedLoads.findHighestLoad(plan, selector, nowNanos), nowNanos);
+              roundNanos,
+              severity -> ReportedLoads.collectLoads(plan, selector, severity, nowNanos),
+              nowNanos);
     }
   }
 

@@ -142,14 +142,17 @@ final class ReplicaSelector {
             && chosenPeers.isEmpty()
             && sampleCounter.incrementAndGet() % REMOTE_SAMPLE_PERIOD == 0;
     int voterCount = countVoters(shardId, replicas.size(), map);
-    int sparedCount = countSparedVoters(shardId, replicas.size(), map);
+    // Frames keep to one replica, so the voters would idle, or one warm search replica get them
+    // all.
+    int sparedCount =
+        affinityKey != COORDINATOR_AFFINITY && replicas.size() > 2 * voterCount ? voterCount : 0;
     int firstIndex = sparedCount + offset % Math.max(1, replicas.size() - sparedCount);
     long affinityBonusNanos = hasAffinity ? AFFINITY_BONUS_NANOS : 0;
     int drawnIndex = -1;
     if (affinityKey == COORDINATOR_AFFINITY && !replicas.isEmpty()) {
       int localIndex = replicas.indexOf(transport.getLocalNodeId());
       firstIndex = localIndex < 0 || role != null ? firstIndex : localIndex;
-      drawnIndex = drawReplicaIndex(replicas, firstIndex, sparedCount, nowNanos);
+      drawnIndex = drawReplicaIndex(replicas, firstIndex, nowNanos);
       firstIndex = drawnIndex < 0 ? firstIndex : drawnIndex;
       affinityBonusNanos = firstIndex == localIndex ? 0 : COORDINATOR_AFFINITY_BONUS_NANOS;
     }
@@ -216,28 +219,19 @@ final class ReplicaSelector {
 
   /**
    * Returns {@code usualIndex} with a probability of that replica's weight relative to the highest,
-   * and otherwise another index from {@code firstEligibleIndex} on, by weight. Returns -1 if no
-   * replica has a weight.
+   * and otherwise another index, by weight. Returns -1 if no replica has a weight.
    */
-  private int drawReplicaIndex(
-      List<NodeId> replicas, int usualIndex, int firstEligibleIndex, long nowNanos) {
+  private int drawReplicaIndex(List<NodeId> replicas, int usualIndex, long nowNanos) {
     if (computeWeight(getPeer(replicas.get(usualIndex), nowNanos), nowNanos) == 1) {
       return usualIndex;
     }
     double[] weights = new double[replicas.size()];
-    Arrays.setAll(
-        weights,
-        i ->
-            i < firstEligibleIndex && i != usualIndex
-                ? 0
-                : computeWeight(getPeer(replicas.get(i), nowNanos), nowNanos));
+    Arrays.setAll(weights, i -> computeWeight(getPeer(replicas.get(i), nowNanos), nowNanos));
     double bestWeight = Doubles.max(weights);
     if (bestWeight == 0) {
       return -1;
     }
-    for (int i = firstEligibleIndex;
-        i < weights.length && bestWeight < MAX_OVERLOADED_WEIGHT;
-        i++) {
+    for (int i = 0; i < weights.length && bestWeight < MAX_OVERLOADED_WEIGHT; i++) {
       PeerState peer = getPeer(replicas.get(i), nowNanos);
       if (peer.isExcludedAsSlow() && !peer.isSuspected()) {
         weights[i] =
@@ -316,12 +310,6 @@ final class ReplicaSelector {
   private static int countVoters(ShardId shardId, int replicaCount, ClusterMap map) {
     ShardInfo shard = replicaCount > DEFAULT_COPY_COUNT ? map.findShard(shardId) : null;
     return shard == null ? replicaCount : shard.getVoters().size();
-  }
-
-  /** See {@link #SPARED_VOTER_PENALTY_NANOS}. */
-  static int countSparedVoters(ShardId shardId, int replicaCount, ClusterMap map) {
-    int voterCount = countVoters(shardId, replicaCount, map);
-    return replicaCount > 2 * voterCount ? voterCount : 0;
   }
 
   private boolean shouldSpare(PeerState peer, boolean isSearchReplica, long nowNanos) {

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.function.DoubleFunction;
 
 /**
  * The rate at which a coordinator admits the searches of one index. A search that holds credit is
@@ -26,16 +26,28 @@ final class SearchCredit {
 
   private static final double MAX_TARGET_DELAY_SECONDS = 0.018;
 
-  /** Beyond this excess, the rate of answers is the capacity, and the replies are out of date. */
-  private static final double BACKLOG_SECONDS = 0.05;
+  /** An overload is clear if the offered rate exceeds the capacity by this share. */
+  private static final double CLEAR_OVERLOAD_SHARE = 0.5;
 
   /** The shortest time in which the rate corrects a queue. A slower feedback needs a longer one. */
   private static final double MIN_RESPONSE_SECONDS = 0.1;
 
   private static final double MAX_RESPONSE_SECONDS = 2;
 
+  /** The estimate of a round rises by at most this share of the elapsed time. */
+  private static final double ROUND_RISE_SHARE = 0.05;
+
+  /** Beyond this excess, the rate of answers is the capacity, and the replies are out of date. */
+  private static final double BACKLOG_SECONDS = 0.05;
+
+  /** The capacity is at most this multiple of what the answers and the idle time imply. */
+  private static final double MAX_UNTESTED_FACTOR = 1.5;
+
   /** The rate rises faster while the busiest shard's workers are busy for less than this share. */
   private static final double FULL_BUSY_SHARE = 0.95;
+
+  /** The time over which a replica's recent idle time counts as spare capacity. */
+  private static final double IDLE_HORIZON_NANOS = 500e6;
 
   private static final double MIN_BUSY_SHARE = 0.02;
 
@@ -57,6 +69,21 @@ final class SearchCredit {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
   private static final long LIMIT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** For how long, and up to which delay, a minority of the shards may be overloaded. */
+  private static final long SHARD_TOLERANCE_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final double MAX_TOLERATED_DELAY_SECONDS = 0.12;
+
+  /**
+   * The limit is lifted once no shard has been busier than this for {@link #MAX_HEADROOM_NANOS}.
+   */
+  private static final int MAX_HEADROOM_BUSY_PERCENT = 70;
+
+  private static final long MAX_HEADROOM_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** With fewer searches in that time, a coordinator has too few reports to tell. */
+  private static final int MIN_HEADROOM_SEARCH_COUNT = 32;
+
   private final EventRate offeredRate;
   private final EventRate answeredRate;
 
@@ -74,6 +101,10 @@ final class SearchCredit {
   @GuardedBy("this")
   private double admittedRate;
 
+  /** The shortest recent round. */
+  @GuardedBy("this")
+  private double roundSeconds;
+
   @GuardedBy("this")
   private double tokenCount;
 
@@ -83,7 +114,17 @@ final class SearchCredit {
   @GuardedBy("this")
   private long lastRefusalNanos;
 
+  /** When no shard was last overloaded. */
+  @GuardedBy("this")
+  private long lastUnloadedNanos;
+
+  /** When some shard last lacked headroom. */
+  @GuardedBy("this")
+  private long lastFullNanos;
+
   SearchCredit(long nowNanos) {
+    lastUnloadedNanos = nowNanos;
+    lastFullNanos = nowNanos;
     lastUpdateNanos = nowNanos;
     offeredRate = new EventRate(nowNanos);
     answeredRate = new EventRate(nowNanos);
@@ -122,27 +163,64 @@ final class SearchCredit {
   /**
    * Adjusts the rate, unless that has just been done.
    *
-   * @param roundNanos how long the newest reports took to arrive
-   * @param busiestShardLoad of the least loaded replica of each shard, the highest load
+   * @param roundNanos how long the newest reports took to arrive, or 0
+   * @param loadCollector gets the severity for {@link ReportedLoads#collectLoads}
    */
-  void updateRate(long roundNanos, Supplier<WorkerLoad> busiestShardLoad, long nowNanos) {
+  void updateRate(long roundNanos, DoubleFunction<ReportedLoads> loadCollector, long nowNanos) {
     if (nowNanos - lastUpdateNanos < MIN_INTERVAL_NANOS) {
       return;
     }
-    WorkerLoad load = busiestShardLoad.get();
+    ReportedLoads loads = loadCollector.apply(computeSeverity());
     synchronized (this) {
       double intervalSeconds = (nowNanos - lastUpdateNanos) / 1e9;
       lastUpdateNanos = nowNanos;
       offeredRate.updateRate(nowNanos);
       answeredRate.updateRate(nowNanos);
-      if (!isLimited && load.isOverloaded() && getDelaySeconds(load) > TARGET_DELAY_SECONDS) {
+      if (roundNanos > 0) {
+        roundSeconds =
+            Math.min(roundNanos / 1e9, roundSeconds + intervalSeconds * ROUND_RISE_SHARE);
+      }
+      if (!isOverloaded(loads.highest())) {
+        lastUnloadedNanos = nowNanos;
+      }
+      if (!hasHeadroom(loads.highest())) {
+        lastFullNanos = nowNanos;
+      }
+      if (nowNanos - lastFullNanos > MAX_HEADROOM_NANOS
+          && (nowNanos - lastFullNanos) / 1e9 * offeredRate.getPerSecond()
+              > MIN_HEADROOM_SEARCH_COUNT) {
+        isLimited = false;
+      } else if (!isLimited && needsLimit(loads, nowNanos)) {
         beginLimit(nowNanos);
       }
       if (isLimited) {
         refillTokens(nowNanos);
-        adjustRate(load, Math.max(0, roundNanos / 1e9 - getDelaySeconds(load)), intervalSeconds);
+        adjustRate(loads.highest(), intervalSeconds);
       }
     }
+  }
+
+  private synchronized double computeSeverity() {
+    double excessShare = isLimited ? offeredRate.getPerSecond() / capacity - 1 : 0;
+    return Math.clamp(excessShare / CLEAR_OVERLOAD_SHARE, 0, 1);
+  }
+
+  /** Among many shards, one is often overloaded briefly, as when its machines stall. */
+  @GuardedBy("this")
+  private boolean needsLimit(ReportedLoads loads, long nowNanos) {
+    return isOverloaded(loads.median())
+        || (isOverloaded(loads.highest())
+            && (nowNanos - lastUnloadedNanos > SHARD_TOLERANCE_NANOS
+                || getDelaySeconds(loads.highest()) > MAX_TOLERATED_DELAY_SECONDS));
+  }
+
+  private static boolean isOverloaded(WorkerLoad load) {
+    return load.isOverloaded() && load.standingDelayNanos() > WorkerLoad.TARGET_DELAY_NANOS;
+  }
+
+  private static boolean hasHeadroom(WorkerLoad load) {
+    return load.standingDelayNanos() < WorkerLoad.MIN_STANDING_DELAY_NANOS
+        && load.busyPercent() <= MAX_HEADROOM_BUSY_PERCENT;
   }
 
   @GuardedBy("this")
@@ -156,22 +234,29 @@ final class SearchCredit {
 
   /** A proportional and integral controller, whose gains follow the delay of its feedback. */
   @GuardedBy("this")
-  private void adjustRate(WorkerLoad load, double roundSeconds, double intervalSeconds) {
+  private void adjustRate(WorkerLoad load, double intervalSeconds) {
     double responseSeconds =
         Math.clamp(2 * (roundSeconds + 1 / capacity), MIN_RESPONSE_SECONDS, MAX_RESPONSE_SECONDS);
     double excessSeconds = getDelaySeconds(load) - computeTargetSeconds();
     double stepShare = Math.min(1, intervalSeconds / responseSeconds);
+    // While a burst drains the workers are never idle, but they were before it.
+    double recentIdleShare = (1 - computeSeverity()) * load.idleNanos() / IDLE_HORIZON_NANOS;
+    double busyShare =
+        excessSeconds > 0
+            ? 1
+            : Math.clamp(
+                load.busyPercent() / 100.0 / FULL_BUSY_SHARE,
+                MIN_BUSY_SHARE,
+                Math.max(MIN_BUSY_SHARE, 1 - recentIdleShare));
     if (excessSeconds > BACKLOG_SECONDS) {
       capacity += (answeredRate.getPerSecond() - capacity) * stepShare;
     } else {
-      double busyShare =
-          excessSeconds > 0
-              ? 1
-              : Math.clamp(load.busyPercent() / 100.0 / FULL_BUSY_SHARE, MIN_BUSY_SHARE, 1);
       capacity *=
           StrictMath.exp(
               -stepShare * (excessSeconds / responseSeconds / 2 + StrictMath.log(busyShare)));
     }
+    // Credit that was not used has not been tested, and must not accumulate.
+    capacity = Math.min(capacity, MAX_UNTESTED_FACTOR * answeredRate.getPerSecond() / busyShare);
     double minRate = Math.max(MIN_RATE, MIN_ADMITTED_SHARE * offeredRate.getPerSecond());
     capacity = Math.max(minRate, capacity);
     admittedRate =
@@ -221,7 +306,7 @@ final class SearchCredit {
     private static final double MEMORY_SECONDS = 0.1;
 
     /** A rate from fewer events would be mostly noise, so they are remembered for longer. */
-    private static final double MIN_EVENT_COUNT = 8;
+    private static final double MIN_EVENT_COUNT = 12;
 
     private static final double MAX_MEMORY_SECONDS = 2;
 
@@ -241,15 +326,15 @@ final class SearchCredit {
     void updateRate(long nowNanos) {
       double seconds = Math.max(0, nowNanos - lastUpdateNanos) / 1e9;
       lastUpdateNanos = nowNanos;
-      double memorySeconds =
-          Math.clamp(
-              MIN_EVENT_COUNT / Math.max(MIN_RATE, getPerSecond()),
-              MEMORY_SECONDS,
-              MAX_MEMORY_SECONDS);
-      double retainedShare = StrictMath.exp(-seconds / memorySeconds);
+      double retainedShare = StrictMath.exp(-seconds / getMemorySeconds());
       weightedCount = weightedCount * retainedShare + (double) newCount.sumThenReset();
       // A longer gap is idle time, which says nothing about the rate.
       weightedSeconds = weightedSeconds * retainedShare + Math.min(seconds, MAX_MEMORY_SECONDS);
+    }
+
+    private double getMemorySeconds() {
+      return Math.clamp(
+          MIN_EVENT_COUNT / Math.max(MIN_RATE, getPerSecond()), MEMORY_SECONDS, MAX_MEMORY_SECONDS);
     }
 
     double getPerSecond() {

@@ -254,7 +254,8 @@ public final class IndexForwarding {
     rankedPlan = plan;
     if (coordinatorCount == 0) {
       // Each coordinator keeps to one copy of a shard, so all copies get equally many.
-      int copyCount = forcesForwarding ? 1 : ReadDispatcher.countPreferredReplicas(map, plan);
+      int copyCount =
+          forcesForwarding ? 1 : Math.max(1, plan.routes().getFirst().replicas().size());
       coordinatorCount = copyCount * Math.ceilDiv(ranking.getNodeCount() / groupSize, copyCount);
     }
     return coordinatorCount == 0 || coordinatorCount >= ranking.getNodeCount()

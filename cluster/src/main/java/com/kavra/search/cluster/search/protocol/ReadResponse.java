@@ -36,9 +36,14 @@ public record ReadResponse<R>(
               writer
                   .writeVarInt(load.busyPercent())
                   .writeVarLong(load.standingDelayNanos())
+                  .writeVarLong(load.idleNanos())
                   .writeBoolean(load.isOverloaded()),
           reader ->
-              new WorkerLoad(reader.readVarInt(), reader.readVarLong(), reader.readBoolean()));
+              new WorkerLoad(
+                  reader.readVarInt(),
+                  reader.readVarLong(),
+                  reader.readVarLong(),
+                  reader.readBoolean()));
 
   /** Whether the node looked at the request's targets. */
   public enum Status {

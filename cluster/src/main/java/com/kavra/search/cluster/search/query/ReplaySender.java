@@ -16,6 +16,7 @@ import com.kavra.search.cluster.search.query.SearchReplay.RecordedSearch;
 import com.kavra.search.cluster.search.serving.Futures;
 import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.NodeId;
+import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.MessageType;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
@@ -130,10 +131,10 @@ final class ReplaySender {
             /* releasedIds= */ List.of(),
             body);
     return transport
-        .send(node, type, request, getTimeout())
+        .send(node, type, recodeIfLocal(type.requestCodec(), request), getTimeout())
         .thenCompose(
             response -> {
-              R reply = response.body();
+              R reply = recodeIfLocal(type.responseCodec(), response).body();
               return reply == null || !response.pinned()
                   ? completedFuture(null)
                   : followUp
@@ -142,6 +143,11 @@ final class ReplaySender {
                       .thenAccept(
                           id -> transport.sendOneWay(node, ReadMessages.RELEASE, List.of(id)));
             });
+  }
+
+  /** A message to this node is not encoded, which would leave its codec cold. */
+  private <T> T recodeIfLocal(Codec<T> codec, T message) {
+    return node.equals(transport.getLocalNodeId()) ? codec.decode(codec.encode(message)) : message;
   }
 
   private CompletableFuture<?> fetchTopHits(long requestId, QueryReply reply) {

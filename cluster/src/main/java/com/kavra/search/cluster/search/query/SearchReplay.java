@@ -86,9 +86,7 @@ public final class SearchReplay {
   /** For the first partition of a shard, whose nodes may never have run a search. */
   private static final int FIRST_PARTITION_SEARCH_COUNT = 256;
 
-  /** A sample is divided among replays, because each waits for a read barrier at every search. */
-  private static final int SEARCHES_PER_LOCAL_REPLAY = 32;
-
+  private static final int LOCAL_FRAME_ITEM_COUNT = 16;
   private static final long MAX_SAMPLE_AGE_MILLIS = 5000;
   private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
   private static final MessageType<Integer, SearchSample> SAMPLE =
@@ -113,7 +111,11 @@ public final class SearchReplay {
     this.dispatcher = dispatcher;
     environment
         .transport()
-        .register(SAMPLE, (_, maxCount) -> completedFuture(createSample(maxCount)));
+        .register(
+            SAMPLE,
+            (_, maxCount) ->
+                CompletableFuture.supplyAsync(
+                    () -> createSample(maxCount), environment.blockingExecutor()));
   }
 
   /**
@@ -248,18 +250,23 @@ public final class SearchReplay {
     }
     ShardTarget target =
         new ShardTarget(shard.id(), PartitionSet.copyOf(partitions), ShardTarget.NO_FENCE);
-    List<RecordedSearch> selected =
-        sample.searches().stream()
-            .filter(search -> search.indexName().equals(index.name()))
-            .map(
-                search ->
-                    new RecordedSearch(
-                        index.id(),
-                        search.schemaEpoch(),
-                        QueryRequest.CODEC.read(new BinaryReader(search.encodedRequest()))))
-            .toList();
+    boolean sendsFrames = map.getFeatureVersion().isAtLeast(FeatureVersion.V6);
+    List<RecordedSearch> selected = new ArrayList<>();
+    for (SearchSample.Search search : sample.searches()) {
+      if (search.indexName().equals(index.name())
+          && search.schemaEpoch() == index.schema().epoch()) {
+        QueryRequest request = QueryRequest.CODEC.decode(search.encodedRequest());
+        selected.add(
+            new RecordedSearch(
+                index.id(),
+                search.schemaEpoch(),
+                sendsFrames ? request.toGuessedReplay(SearchClass.SIMPLE) : request));
+      }
+    }
+    // A sender waits for a barrier for part of the time, which leaves the compiler some cores.
+    int senderCount = environment.scheduler().getWorkerCount();
     return CompletableFuture.allOf(
-        Lists.partition(selected, SEARCHES_PER_LOCAL_REPLAY).stream()
+        Lists.partition(selected, Math.max(1, Math.ceilDiv(selected.size(), senderCount))).stream()
             .map(
                 part ->
                     new ReplaySender(
@@ -268,7 +275,7 @@ public final class SearchReplay {
                             environment.transport().getLocalNodeId(),
                             target,
                             part.iterator(),
-                            /* frameItemCount= */ 0)
+                            sendsFrames ? LOCAL_FRAME_ITEM_COUNT : 0)
                         .start(Duration.ZERO))
             .toArray(CompletableFuture<?>[]::new));
   }
@@ -299,7 +306,6 @@ public final class SearchReplay {
     int newestPosition = recordedCount - 1;
     List<SearchSample.Search> sampled = new ArrayList<>();
     long spanMillis = 1;
-    int recentCount = 0;
     for (int i = 0; i < CAPACITY && sampled.size() < maxCount; i++) {
       RecordedSearch search = searches.get(Math.floorMod(newestPosition - i, CAPACITY));
       if (search == null || nowMillis - search.request().nowMillis() > MAX_SAMPLE_AGE_MILLIS) {
@@ -308,9 +314,7 @@ public final class SearchReplay {
       }
       spanMillis = Math.max(spanMillis, nowMillis - search.request().nowMillis());
       IndexMetadata index = map.findIndex(search.indexId());
-      recentCount += index == null ? 0 : 1;
-      // Most items of a frame come without their JSON.
-      if (index != null && search.request().json().length > 0) {
+      if (index != null) {
         BinaryWriter writer = new BinaryWriter();
         QueryRequest.CODEC.write(writer, search.request());
         sampled.add(
@@ -318,7 +322,7 @@ public final class SearchReplay {
                 index.name(), search.request().json(), search.schemaEpoch(), writer.toByteArray()));
       }
     }
-    return new SearchSample(sampled, 1000.0 * recentCount / spanMillis);
+    return new SearchSample(sampled, 1000.0 * sampled.size() / spanMillis);
   }
 
   /** {@code ownedCount} is the number of partitions that the target serves already. */

@@ -10,7 +10,16 @@ import java.util.List;
 public record SearchSample(List<Search> searches, double searchesPerSecond) {
   public static final SearchSample EMPTY = new SearchSample(List.of(), 0);
 
-  /** The body of one search, and the name of its index. */
+  /** Returns the searches that can be sent to a coordinator. */
+  public List<Search> listSearchesWithJson() {
+    return searches.stream().filter(search -> search.json().length > 0).toList();
+  }
+
+  /**
+   * The body of one search, and the name of its index.
+   *
+   * @param json empty for most searches that arrived in a frame
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   public record Search(String indexName, byte[] json, long schemaEpoch, byte[] encodedRequest) {
     /** Returns a search that can be sent to a coordinator, but not replayed on a replica. */

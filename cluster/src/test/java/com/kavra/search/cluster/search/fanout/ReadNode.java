@@ -104,6 +104,8 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   private final Queue<Long> submissionTimes = new ArrayDeque<>();
   private LoadShedder loadShedder;
   private WorkerLoadMeter loadMeter;
+  private long pastIdleNanos;
+  private long lastSliceEndNanos;
 
   /** What a read saw of one partition. */
   record Finding(PartitionId partition, long writeCount) {}
@@ -222,6 +224,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     queuedTasks.add(task);
     submissionTimes.add(executor.getMonotonicNanos());
     if (queuedTasks.size() == 1) {
+      pastIdleNanos += executor.getMonotonicNanos() - lastSliceEndNanos;
       startQueuedSlice();
     }
   }
@@ -234,10 +237,8 @@ final class ReadNode implements ClusterMapSource, Scheduler {
   }
 
   private void runQueuedSlice() {
-    if (loadMeter != null) {
-      loadMeter.recordStep(sliceDelay.toNanos());
-    }
     runSlice(queuedTasks.element());
+    lastSliceEndNanos = executor.getMonotonicNanos();
     queuedTasks.remove();
     submissionTimes.remove();
     while (!queuedTasks.isEmpty() && queuedTasks.element().isCancelled()) {
@@ -280,6 +281,11 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     loadMeter =
         new WorkerLoadMeter(
             /* workerCount= */ 1,
+            () ->
+                pastIdleNanos
+                    + (queuedTasks.isEmpty()
+                        ? executor.getMonotonicNanos() - lastSliceEndNanos
+                        : 0),
             () -> loadShedder.isShedding(executor.getMonotonicNanos()),
             executor.getMonotonicNanos());
   }
@@ -289,7 +295,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
     if (loadMeter != null) {
       return loadMeter.getLoad(executor.getMonotonicNanos());
     }
-    return overloaded ? new WorkerLoad(100, overloadDelay.toNanos(), true) : WorkerLoad.IDLE;
+    return overloaded ? new WorkerLoad(100, overloadDelay.toNanos(), 0, true) : WorkerLoad.IDLE;
   }
 
   @Override
