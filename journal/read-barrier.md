@@ -131,3 +131,7 @@ It gets its frames from only a few coordinators. So the interval is now an avera
 
 A search replica used to prefer the voter whose answer had completed its last majority. That is the slower of two, so it never left a slow voter. It now takes its two from those within twice the second-best median.
 Its rounds are 3 to 6 ms apart, where they were 3 ms plus a round trip. A round that no other follows is hedged after two medians, in place of four. With half of the answers, the median took twice as long to adapt to a slow network, so a far outlier now moves it by four steps.
+
+On 160 machines of 4 cores, a round then took 1.8 ms to start and 4.4 for its answer, but 13.5 ms in a search's slowest shard. A tenth of those machines lost up to two thirds of their cores.
+Such a replica is slow in every hop, and also in applying. A design without the round trip would either make writes wait for it, or exclude it and leave it this barrier. Only routing around it helps.
+Asking both peers without any interval would save at most 4 ms there by calculation, for four times the messages. Rounds are now 2 ms apart while the workers have no queue, which costs half as many again.

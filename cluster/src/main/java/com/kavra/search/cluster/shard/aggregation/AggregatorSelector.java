@@ -30,7 +30,7 @@ final class AggregatorSelector {
   private static final long EXCLUSION_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** An aggregator is slow at twice the transit time of the fastest one, plus this margin. */
-  private static final long TRANSIT_MARGIN_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long TRANSIT_MARGIN_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Limits the effect of a single pause. */
   private static final long MAX_TRANSIT_SAMPLE_NANOS = Duration.ofMillis(40).toNanos();

@@ -37,6 +37,7 @@ public final class BarrierRoundScheduler {
 
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
+  private static final long MAX_INTERVAL_WITHOUT_QUEUE_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_RATIO_TO_FAST_PEER = 2;
 
   /**
@@ -136,7 +137,9 @@ public final class BarrierRoundScheduler {
     long nanos =
         Math.max(
             INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
-            answerTime.getMedianNanos() - MedianEstimator.MIN_NANOS / 2);
+            Math.min(
+                answerTime.getMedianNanos() - MedianEstimator.MIN_NANOS / 2,
+                MAX_INTERVAL_WITHOUT_QUEUE_NANOS));
     return Math.min(nanos, maxIntervalNanos);
   }
 
