@@ -134,4 +134,4 @@ Its rounds are 3 to 6 ms apart, where they were 3 ms plus a round trip. A round 
 
 On 160 machines of 4 cores, a round then took 1.8 ms to start and 4.4 for its answer, but 13.5 ms in a search's slowest shard. A tenth of those machines lost up to two thirds of their cores.
 Such a replica is slow in every hop, and also in applying. A design without the round trip would either make writes wait for it, or exclude it and leave it this barrier. Only routing around it helps.
-Asking both peers without any interval would save at most 4 ms there by calculation, for four times the messages. Rounds are now 2 ms apart while the workers have no queue, which costs half as many again.
+Asking both peers without any interval would save at most 4 ms there by calculation, for four times the messages. Rounds are now 2 ms apart while the workers have no queue and an answer takes under 4 ms, which costs half as many again.

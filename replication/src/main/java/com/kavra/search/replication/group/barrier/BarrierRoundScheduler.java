@@ -37,7 +37,7 @@ public final class BarrierRoundScheduler {
 
   private static final int INTERVAL_MULTIPLE_OF_QUEUE_DELAY = 2;
 
-  private static final long MAX_INTERVAL_WITHOUT_QUEUE_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long LONG_ROUND_TRIP_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_RATIO_TO_FAST_PEER = 2;
 
   /**
@@ -132,15 +132,19 @@ public final class BarrierRoundScheduler {
     startRounds();
   }
 
-  /** Slow answers, as from peers that poll, space the rounds by nearly a round trip. */
+  /**
+   * Slow answers, as from peers that poll, space the rounds by nearly a round trip, and long ones
+   * by half of one.
+   */
   private long computeIntervalNanos() {
-    long nanos =
+    long medianNanos = answerTime.getMedianNanos();
+    long minNanos =
         Math.max(
-            INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(),
-            Math.min(
-                answerTime.getMedianNanos() - MedianEstimator.MIN_NANOS / 2,
-                MAX_INTERVAL_WITHOUT_QUEUE_NANOS));
-    return Math.min(nanos, maxIntervalNanos);
+            medianNanos / 2,
+            Math.min(medianNanos - MedianEstimator.MIN_NANOS / 2, LONG_ROUND_TRIP_NANOS));
+    return Math.min(
+        Math.max(INTERVAL_MULTIPLE_OF_QUEUE_DELAY * readQueueDelayNanos.getAsLong(), minNanos),
+        maxIntervalNanos);
   }
 
   /** The few voters answer the rounds of every learner, so learners space theirs further apart. */
