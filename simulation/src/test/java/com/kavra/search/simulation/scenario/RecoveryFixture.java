@@ -234,6 +234,13 @@ final class RecoveryFixture {
                                     .contains("groupId=" + MetadataReplica.GROUP_ID))));
     activations.release();
     simulator.waitUntil(() -> cluster.getIndex().open());
+    // The coordinator refuses writes until its own map shows the end of the restore.
+    simulator.waitUntil(
+        () ->
+            !client
+                .node()
+                .getMap()
+                .isBeingRestored(client.node().getMap().getIndex(cluster.getIndex().id())));
     client.fillIndex(INDEX, 40);
     assertThat(
             client.executeBulk(
