@@ -44,6 +44,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Ordering documents by topic](clustering.md)
 - [Search caches](search-caches.md)
 - [Stored ordinals, and element data after a merge](stored-ordinals.md)
+- [Sparse and nested columns in files](stored-columns.md)
 - [Sorting on a column that is being updated](sorting.md)
 - [Range filters on columns that are being updated](range-filters.md)
 - [Looking numbers up](numeric-lookups.md)

@@ -24,10 +24,5 @@ The fourth search of a field therefore starts a copy if the cache has room, and 
 
 ## Elements
 
-The joins, columns and postings of nested fields depend on columns, which are no part of a segment's files, and which a widening re-encodes. They stay on the heap.
-A search that builds one leaves a `CacheWarmer` with its leaf. A flush or merge runs those of its inputs on its output before that is published, if the value is still cached and the cache has room for both.
-
-## Not done
-
-- After a restart, and for a term that no search of the inputs used, a search still builds element data.
-- Columns stay on the heap, so a wide listing takes about 610 bytes there against a goal of 200.
+The joins, columns and postings of nested fields were first all on the heap. From feature version 6, most are [in files](stored-columns.md).
+A search that builds one of the others leaves a `CacheWarmer` with its leaf. A flush or merge runs those of its inputs on its output before that is published, if the value is still cached and the cache has room for both.

@@ -1,12 +1,14 @@
 package com.kavra.search.engine;
 
 import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.UpdatedKeywords;
 import com.kavra.search.engine.forward.StoredRows;
 import com.kavra.search.engine.ordinals.StoredOrdinals;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
 import com.kavra.search.engine.vector.FieldVectors;
 import com.kavra.search.model.PartitionId;
@@ -145,5 +147,15 @@ public interface Leaf {
   /** Like {@link #getSource}, but the array of any vector may be empty. */
   default byte[] getSourceWithoutVectors(int document) {
     return getSource(document);
+  }
+
+  /** Returns the elements that {@code countField} counts, if the leaf's files number them. */
+  default @Nullable ElementStarts findElementStarts(FieldMapping countField) {
+    return null;
+  }
+
+  /** Returns the postings by element of a nested field's term, if the leaf's files have them. */
+  default @Nullable TermPostings findElementPostings(FieldMapping field, String term) {
+    return null;
   }
 }

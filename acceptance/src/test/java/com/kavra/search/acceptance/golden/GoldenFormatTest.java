@@ -9,6 +9,7 @@ import com.google.common.reflect.TypeToken;
 import com.kavra.search.engine.postings.cooccurrence.CooccurrenceFormat;
 import com.kavra.search.model.codec.Codec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,6 +118,21 @@ final class GoldenFormatTest {
         "file.forward_index_content",
         GoldenForwardIndex.writeFile(directory),
         content -> GoldenForwardIndex.decodeFile(content, directory));
+  }
+
+  @Test
+  void filesOfNestedFieldsKeepTheirContent(@TempDir Path directory) throws IOException {
+    Path checkpoint = GoldenStoredColumns.writeCheckpoint(directory);
+    assertFileContent(
+        "file.stored_columns",
+        "file.stored_columns_content",
+        Files.readAllBytes(checkpoint.resolve("0.values")),
+        content -> GoldenStoredColumns.decodeColumns(content, directory));
+    assertFileContent(
+        "file.element_terms",
+        "file.element_terms_content",
+        Files.readAllBytes(checkpoint.resolve("0.elements")),
+        content -> GoldenStoredColumns.decodeTerms(content, directory));
   }
 
   @Test

@@ -4,12 +4,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest values of a column that no longer grows, numbered from 0: the entries of its flat
- * array, then its overflow values, and then a copy of its overrides.
+ * array, then its overflow values, and then a copy of its overrides. The values of a {@link
+ * StoredColumn} replace the flat array. Not thread-safe.
  */
 record ColumnEntries(
     VersionedArray flatValues,
     int flatCount,
     @Nullable SparseDocuments sparseDocuments,
+    StoredValues.@Nullable EntryReader storedValues,
     OverflowValues overflow,
     OverflowValues overrides) {
 
@@ -29,13 +31,14 @@ record ColumnEntries(
         flatValues,
         flatCount,
         sparseDocuments,
+        storedValues,
         overflow,
         overrides.append(document, values, values.length));
   }
 
   ColumnEntries dropOverrides() {
     return new ColumnEntries(
-        flatValues, flatCount, sparseDocuments, overflow, OverflowValues.EMPTY);
+        flatValues, flatCount, sparseDocuments, storedValues, overflow, OverflowValues.EMPTY);
   }
 
   private int getOverridesStart() {
@@ -44,7 +47,7 @@ record ColumnEntries(
 
   long getValue(int entry) {
     if (entry < flatCount) {
-      return flatValues.get(entry);
+      return storedValues == null ? flatValues.get(entry) : storedValues.getValueAt(entry);
     }
     int overrideIndex = entry - getOverridesStart();
     return overrideIndex < 0
@@ -58,6 +61,9 @@ record ColumnEntries(
       return overrideIndex < 0
           ? overflow.findDocument(entry - flatCount)
           : overrides.findDocument(overrideIndex);
+    }
+    if (storedValues != null) {
+      return storedValues.getDocumentAt(entry);
     }
     return sparseDocuments == null ? entry : sparseDocuments.documents()[entry];
   }

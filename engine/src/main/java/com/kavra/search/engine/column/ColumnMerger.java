@@ -1,7 +1,6 @@
 package com.kavra.search.engine.column;
 
 import com.kavra.search.engine.parallel.StepRunner;
-import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -14,20 +13,15 @@ import org.jspecify.annotations.Nullable;
  * helpers fill a column each.
  */
 public final class ColumnMerger {
-  /** One field of one input. */
-  private record Source(MutableColumn column, NumericColumn values) {}
-
   /** A column is sparse if fewer than one document in this many has a value. */
-  private static final int SPARSE_DIVISOR = 8;
+  static final int SPARSE_DIVISOR = 8;
 
   private static final int MIN_EXPANSION_ENTRY_COUNT = 1 << 18;
-
   private static final int DOCUMENTS_PER_CANCELLATION_CHECK = 64;
 
-  private final LeafColumns[] inputs;
-  private final DocumentPermutation permutation;
+  private final MergeInputs inputs;
   private final OutputRange output;
-  private final long version;
+  private final @Nullable StoredColumnsFile storedFile;
   private final UndoLog undoLog;
 
   /**
@@ -36,21 +30,13 @@ public final class ColumnMerger {
    */
   private long remainingExpansionCount;
 
-  /**
-   * Creates a merger of one {@code output} of {@code inputs}, as of log position {@code version}.
-   */
-  public ColumnMerger(
-      List<LeafColumns> inputs,
-      DocumentPermutation permutation,
-      OutputRange output,
-      long version,
-      UndoLog undoLog) {
-    this.inputs = inputs.toArray(LeafColumns[]::new);
-    this.permutation = permutation;
-    this.output = output;
-    this.version = version;
+  /** {@code storedFile} was written from the same inputs, at the same version or an earlier one. */
+  public ColumnMerger(MergeInputs inputs, @Nullable StoredColumnsFile storedFile, UndoLog undoLog) {
+    this.inputs = inputs;
+    this.output = inputs.output();
+    this.storedFile = storedFile;
     this.undoLog = undoLog;
-    long inputBytes = inputs.stream().mapToLong(LeafColumns::getMemoryBytes).sum();
+    long inputBytes = inputs.leaves().stream().mapToLong(LeafColumns::getMemoryBytes).sum();
     remainingExpansionCount = Math.max(MIN_EXPANSION_ENTRY_COUNT, inputBytes / 4 / Long.BYTES);
   }
 
@@ -59,30 +45,35 @@ public final class ColumnMerger {
         new LeafColumns(undoLog, output.documentCount(), output.liveDocumentLimit());
     List<Runnable> steps = new ArrayList<>();
     steps.add(() -> copyRevisions(columns, runner.getCancellationCheck()));
-
-    int ordinalLimit = Arrays.stream(inputs).mapToInt(LeafColumns::getOrdinalLimit).max().orElse(0);
-    for (int ordinal = 0; ordinal < ordinalLimit; ordinal++) {
-      @Nullable Source[] sources = openSources(ordinal);
-      boolean hasKeywords =
-          Arrays.stream(sources).anyMatch(source -> source != null && source.column.hasKeywords());
-      if (hasKeywords && findDocumentsWithValue(sources, /* maxCount= */ 1).length == 0) {
+    for (int ordinal = 0, limit = inputs.getOrdinalLimit(); ordinal < limit; ordinal++) {
+      MergeInputs.Field field = inputs.openField(ordinal);
+      StoredColumn stored = storedFile == null ? null : storedFile.findColumn(ordinal);
+      if (stored != null) {
+        MutableColumn column = MutableColumn.createStored(undoLog, /* densePrefixLength= */ 0);
+        column.attachStoredColumn(stored);
+        columns.addColumn(ordinal, column);
+        steps.add(() -> copyUpdates(field, stored.openReader(), column));
         continue;
       }
-      int[] documents = hasKeywords ? null : findSparseDocuments(sources);
+
+      boolean hasKeywords = field.hasKeywords();
+      if (hasKeywords && findDocumentsWithValue(field, /* maxCount= */ 1).length == 0) {
+        continue;
+      }
+      int[] documents = hasKeywords ? null : findSparseDocuments(field);
       if (documents == null) {
         MutableColumn column =
             hasKeywords
                 ? MutableColumn.createKeyword(undoLog, output.liveDocumentLimit())
                 : MutableColumn.createDense(undoLog, output.liveDocumentLimit());
         columns.addColumn(ordinal, column);
-        steps.add(() -> copyDenseValues(sources, column, runner.getCancellationCheck()));
+        steps.add(() -> copyDenseValues(field, column, runner.getCancellationCheck()));
       } else if (documents.length > 0) {
         MutableColumn column = MutableColumn.createSparse(undoLog, new SparseDocuments(documents));
         columns.addColumn(ordinal, column);
         steps.add(
             () ->
-                Arrays.stream(documents)
-                    .forEach(document -> copyValues(sources, document, column)));
+                Arrays.stream(documents).forEach(document -> copyValues(field, document, column)));
       }
     }
     runner.runAll(steps);
@@ -90,50 +81,65 @@ public final class ColumnMerger {
   }
 
   private void copyRevisions(LeafColumns target, Runnable cancellationCheck) {
+    LeafColumns[] leaves = inputs.leaves().toArray(LeafColumns[]::new);
     for (int document = 0; document < output.documentCount(); document++) {
       if (document % DOCUMENTS_PER_CANCELLATION_CHECK == 0) {
         cancellationCheck.run();
       }
       target.copyDocumentState(
-          inputs[getInputIndex(document)], version, getOldDocument(document), document);
+          leaves[inputs.getInputIndex(document)],
+          inputs.version(),
+          inputs.getOldDocument(document),
+          document);
     }
   }
 
+  /** Overrides the updated values that differ from {@code stored}, or have a literal format. */
+  private void copyUpdates(
+      MergeInputs.Field field, StoredColumn.Reader stored, MutableColumn target) {
+    boolean _ =
+        field.visitUpdateCandidates(
+            (source, oldDocument, document) -> {
+              UpdatedValues updated =
+                  source.column().findUpdatedValues(oldDocument, inputs.version());
+              if (updated != null && !isStored(updated, stored, document)) {
+                target.setValues(document, updated, /* isPublished= */ false);
+              }
+              return true;
+            });
+  }
+
+  private static boolean isStored(UpdatedValues values, StoredColumn.Reader stored, int document) {
+    if (!(values instanceof UpdatedValues.Multiple(long[] list, boolean _))) {
+      return UpdatedValues.isEmpty(values) && stored.findNextDocument(document) != document;
+    }
+    boolean isEqual = stored.locateList(document) == list.length;
+    for (int i = 0; isEqual && i < list.length; i++) {
+      isEqual = stored.getListValue(i) == list[i];
+    }
+    return isEqual;
+  }
+
   private void copyDenseValues(
-      @Nullable Source[] sources, MutableColumn target, Runnable cancellationCheck) {
+      MergeInputs.Field field, MutableColumn target, Runnable cancellationCheck) {
     for (int document = 0; document < output.liveDocumentLimit(); document++) {
       if (document % DOCUMENTS_PER_CANCELLATION_CHECK == 0) {
         cancellationCheck.run();
       }
-      copyValues(sources, document, target);
+      copyValues(field, document, target);
     }
-  }
-
-  /** Returns the field with {@code ordinal} of each input that has it. */
-  private @Nullable Source[] openSources(int ordinal) {
-    @Nullable Source[] sources = new Source[inputs.length];
-    for (int index = 0; index < inputs.length; index++) {
-      MutableColumn column = inputs[index].getColumn(ordinal);
-      if (column != null) {
-        int documentCount = permutation.getNewNumbers(index).length;
-        sources[index] = new Source(column, column.openReader(version, documentCount));
-      }
-    }
-    return sources;
   }
 
   /** Returns the ascending documents that have a value, or null if the column is to be dense. */
-  private int @Nullable [] findSparseDocuments(@Nullable Source[] sources) {
-    long inputEntryCount = 0;
-    for (Source source : sources) {
-      inputEntryCount += source == null ? 0 : source.column.getEntryCount();
-    }
+  private int @Nullable [] findSparseDocuments(MergeInputs.Field field) {
+    long inputEntryCount =
+        field.listColumns().stream().mapToLong(MutableColumn::getEntryCount).sum();
     long expansionCount = Math.max(0, output.liveDocumentLimit() - inputEntryCount);
     int minDenseCount =
         expansionCount > Math.max(remainingExpansionCount, inputEntryCount / 2)
             ? Integer.MAX_VALUE
             : Math.ceilDiv(output.liveDocumentLimit(), SPARSE_DIVISOR);
-    int[] documents = findDocumentsWithValue(sources, minDenseCount);
+    int[] documents = findDocumentsWithValue(field, minDenseCount);
     if (documents.length == 0 || documents.length < minDenseCount) {
       Arrays.sort(documents);
       return documents;
@@ -143,40 +149,23 @@ public final class ColumnMerger {
   }
 
   /** Returns up to {@code maxCount} live documents of the output that have a value, unordered. */
-  private int[] findDocumentsWithValue(@Nullable Source[] sources, int maxCount) {
+  private static int[] findDocumentsWithValue(MergeInputs.Field field, int maxCount) {
     IntArrayList documents = new IntArrayList();
-    for (int index = 0; index < sources.length; index++) {
-      Source source = sources[index];
-      if (source == null) {
-        continue;
-      }
-      int[] newNumbers = permutation.getNewNumbers(index);
-      for (int oldDocument = source.column.findNextCandidate(0);
-          oldDocument < newNumbers.length && documents.size() < maxCount;
-          oldDocument = source.column.findNextCandidate(oldDocument + 1)) {
-        int document = newNumbers[oldDocument] - output.start();
-        if (document >= 0
-            && document < output.liveDocumentLimit()
-            && source.values.hasValue(oldDocument)) {
-          documents.add(document);
-        }
-      }
-    }
+    boolean _ =
+        field.visitCandidates(
+            (source, oldDocument, document) -> {
+              if (source.values().hasValue(oldDocument)) {
+                documents.add(document);
+              }
+              return documents.size() < maxCount;
+            });
     return documents.toIntArray();
   }
 
-  private void copyValues(@Nullable Source[] sources, int document, MutableColumn target) {
-    Source source = sources[getInputIndex(document)];
+  private void copyValues(MergeInputs.Field field, int document, MutableColumn target) {
+    MergeInputs.Source source = field.findSource(document);
     if (source != null) {
-      target.addValuesOf(source.column, getOldDocument(document), version, document);
+      ColumnCopier.copyValues(source, inputs.getOldDocument(document), target, document);
     }
-  }
-
-  private int getInputIndex(int document) {
-    return permutation.getInputIndex(output.start() + document);
-  }
-
-  private int getOldDocument(int document) {
-    return permutation.getOldDocument(output.start() + document);
   }
 }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a nested field in the column of its document: a list of words that pair each
@@ -86,6 +87,26 @@ public final class ElementValues {
    */
   public static long encodeText(int positionLimit, int tokenCount) {
     return ((long) positionLimit << LENGTH_BITS) | tokenCount;
+  }
+
+  /**
+   * Returns the element that has a token at {@code position}, in the document that starts at {@code
+   * firstElement}.
+   *
+   * @param texts the {@link #encodeText} values by element; null for a keyword field
+   * @param previousElement that of the previous occurrence of the token's term, or -1
+   */
+  public static int findElement(
+      @Nullable NumericColumn texts, int firstElement, int previousElement, int position) {
+    if (texts == null) {
+      return firstElement + position;
+    }
+    // The position limit of an absent value is 0.
+    int element = Math.max(firstElement, previousElement);
+    while (position >= getPositionLimit(texts.get(element))) {
+      element++;
+    }
+    return element;
   }
 
   public static int getPositionLimit(long textValue) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.jspecify.annotations.Nullable;
@@ -90,15 +91,15 @@ public final class LeafColumns {
     LeafColumns successor = new LeafColumns(this);
     successor.addColumn(
         fieldOrdinal,
-        requireNonNull(getColumn(fieldOrdinal))
-            .reencodeValues(
-                undoLog,
-                documentCount,
-                encoder,
-                values ->
-                    isNested
-                        ? ElementValues.reencodeValues(values, encoder)
-                        : Arrays.stream(values).map(encoder).toArray()));
+        ColumnCopier.reencodeValues(
+            requireNonNull(getColumn(fieldOrdinal)),
+            undoLog,
+            documentCount,
+            encoder,
+            values ->
+                isNested
+                    ? ElementValues.reencodeValues(values, encoder)
+                    : Arrays.stream(values).map(encoder).toArray()));
     return successor;
   }
 
@@ -363,7 +364,7 @@ public final class LeafColumns {
       MutableColumn column = getColumn(ordinal);
       if (column != null) {
         output.writeZInt(ordinal);
-        column.writeTo(output, documentCount, version);
+        ColumnCodec.writeColumn(output, column, documentCount, version);
       }
     }
     boolean hasUpdates = UpdateSection.isRequired(this);
@@ -384,12 +385,28 @@ public final class LeafColumns {
     VersionedArrayCodec.read(input, columns.revisions);
     int ordinal = input.readZInt();
     for (; ordinal >= 0; ordinal = input.readZInt()) {
-      columns.addColumn(ordinal, MutableColumn.readFrom(input, undoLog));
+      columns.addColumn(ordinal, ColumnCodec.readColumn(input, undoLog));
     }
     if (ordinal == START_OF_UPDATES) {
       UpdateSection.readSection(input, columns);
     }
     return columns;
+  }
+
+  /** Completes the result of {@link #readFrom} with the file of its segment, if that has one. */
+  public void attachStoredColumns(@Nullable StoredColumnsFile file) throws IOException {
+    for (int ordinal = 0; ordinal < getOrdinalLimit(); ordinal++) {
+      MutableColumn column = getColumn(ordinal);
+      if (column != null && column.isStored()) {
+        StoredColumn stored = file == null ? null : file.findColumn(ordinal);
+        if (stored == null) {
+          throw new CorruptIndexException(
+              "the segment lacks the values of field ordinal " + ordinal,
+              StoredColumnsFile.EXTENSION);
+        }
+        column.attachStoredColumn(stored);
+      }
+    }
   }
 
   /** Returns about the heap that {@link #readFrom} would take, without allocating it. */
@@ -403,7 +420,7 @@ public final class LeafColumns {
             + VersionedArrayCodec.measureStored(input, widening.hasWideRevision());
     int ordinal = input.readZInt();
     for (; ordinal >= 0; ordinal = input.readZInt()) {
-      totalBytes += MutableColumn.measureStored(input, widening.ordinals().get(ordinal));
+      totalBytes += ColumnCodec.measureColumn(input, widening.ordinals().get(ordinal));
     }
     return totalBytes
         + (ordinal == START_OF_UPDATES ? UpdateSection.measureSection(input) : 0)

@@ -4,15 +4,9 @@ import static com.kavra.search.engine.column.VersionedArray.ABSENT;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.io.IOException;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongUnaryOperator;
-import java.util.function.UnaryOperator;
-import org.apache.lucene.store.DataInput;
-import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * one pair of bounds covers them all. Whether an update is applied in place does not depend on
  * that.
  *
+ * <p>From feature version 6, a segment's sparse and nested columns are a {@link StoredColumn}. Such
+ * a column has empty arrays, and all its updates are overrides.
+ *
  * <p>An updated value also has a 4-bit literal format, which says how to write it into the source.
  */
 public final class MutableColumn {
@@ -40,19 +37,16 @@ public final class MutableColumn {
   public static final int UNCHANGED = 0;
 
   /** The objects of an empty column. */
-  private static final int OVERHEAD_BYTES = 384;
-
-  private static final int FORMAT_BITS = 4;
-  private static final int FORMAT_MASK = (1 << FORMAT_BITS) - 1;
-  private static final int FORMATS_PER_WORD = Long.SIZE / FORMAT_BITS;
-  private static final int FORMAT_BLOCK_SHIFT = 4;
+  static final int OVERHEAD_BYTES = 384;
 
   /** An update may grow a flat array to twice its size, and this many entries more. */
   private static final int MAX_ADDED_ENTRY_COUNT = 4096;
 
-  // The flags of a stored column.
-  private static final int SPARSE_FLAG = 1;
-  private static final int KEYWORD_FLAG = 2;
+  /** An index of a stored column is on the heap, and may take this many entries. */
+  private static final long MAX_INDEXED_STORED_COUNT = Runtime.getRuntime().maxMemory() / 128;
+
+  final VersionedArray flatValues;
+  final LiteralFormatArray literalFormats;
 
   private final UndoLog undoLog;
   private final @Nullable KeywordDictionary dictionary;
@@ -66,16 +60,12 @@ public final class MutableColumn {
   /** Null if the entry of each document is its number. */
   private final @Nullable SparseDocuments sparseDocuments;
 
-  private final VersionedArray flatValues;
-  private final VersionedArray literalFormats;
   private volatile OverflowValues overflow = OverflowValues.EMPTY;
+  private final ColumnBounds bounds;
+  private final boolean isStored;
 
-  /** The minimum of block b is at 2b and its maximum at 2b + 1. */
-  private volatile long[] bounds = new long[0];
-
-  // The bounds of all values. A snapshot orders the changes that its readers must see.
-  private long minimum = Long.MAX_VALUE;
-  private long maximum = Long.MIN_VALUE;
+  /** Set before any snapshot reads the column, if it {@link #isStored}. */
+  private @Nullable StoredColumn stored;
 
   /** Every live document below this number has a value. */
   private volatile int densePrefixLength;
@@ -90,32 +80,68 @@ public final class MutableColumn {
       UndoLog undoLog,
       @Nullable SparseDocuments sparseDocuments,
       @Nullable KeywordDictionary dictionary,
-      int capacity) {
+      int capacity,
+      boolean isStored) {
     this.undoLog = undoLog;
     this.dictionary = dictionary;
     this.sparseDocuments = sparseDocuments;
+    this.isStored = isStored;
+    bounds = new ColumnBounds(/* hasBlocks= */ sparseDocuments == null && !isStored);
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
-    literalFormats = new VersionedArray(undoLog, FORMAT_BLOCK_SHIFT, 0);
+    literalFormats = new LiteralFormatArray(undoLog);
     flatValues.ensureCapacity(capacity);
     valueIndex =
         new ColumnIndexSlot<>(
             documentCount -> new ValueIndex(createEntries(documentCount), this::findOverrides));
-    rangeIndex = new ColumnIndexSlot<>(documentCount -> new RangeIndex(flatValues, documentCount));
+    rangeIndex =
+        new ColumnIndexSlot<>(
+            documentCount ->
+                new RangeIndex(
+                    flatValues,
+                    stored == null ? flatValues::get : stored.openReader()::getFlatValue,
+                    documentCount));
   }
 
   /** Returns an empty column with room for {@code capacity} documents, which grows for more. */
   public static MutableColumn createDense(UndoLog undoLog, int capacity) {
-    return new MutableColumn(undoLog, null, null, capacity);
+    return new MutableColumn(undoLog, null, null, capacity, /* isStored= */ false);
   }
 
   /** Like {@link #createDense}, for a keyword field. */
   static MutableColumn createKeyword(UndoLog undoLog, int capacity) {
-    return new MutableColumn(undoLog, null, new KeywordDictionary(), capacity);
+    return new MutableColumn(
+        undoLog, null, new KeywordDictionary(), capacity, /* isStored= */ false);
+  }
+
+  static MutableColumn createKeyword(UndoLog undoLog, KeywordDictionary dictionary) {
+    return new MutableColumn(undoLog, null, dictionary, 0, /* isStored= */ false);
   }
 
   /** Returns an empty column in which only {@code documents} can have values. */
   static MutableColumn createSparse(UndoLog undoLog, SparseDocuments documents) {
-    return new MutableColumn(undoLog, documents, null, documents.documents().length);
+    return new MutableColumn(
+        undoLog, documents, null, documents.documents().length, /* isStored= */ false);
+  }
+
+  /** Returns a column that takes updates at once, and is read after {@link #attachStoredColumn}. */
+  static MutableColumn createStored(UndoLog undoLog, int densePrefixLength) {
+    MutableColumn column = new MutableColumn(undoLog, null, null, 0, /* isStored= */ true);
+    column.initializeDensePrefix(densePrefixLength);
+    return column;
+  }
+
+  void attachStoredColumn(StoredColumn values) {
+    stored = values;
+    bounds.addValue(0, values.getMinimum());
+    bounds.addValue(0, values.getMaximum());
+  }
+
+  /** Completes a column whose flat values and literal formats were read from a checkpoint. */
+  void finishLoading(OverflowValues loadedOverflow) {
+    hasUpdates = !literalFormats.isEmpty();
+    overflow = loadedOverflow;
+    bounds.addFlatValues(flatValues);
+    bounds.addOverflowValues(loadedOverflow);
   }
 
   /** Adds the only value of a new document. Documents are added in increasing order. */
@@ -124,7 +150,7 @@ public final class MutableColumn {
       addOverflowValues(document, new long[] {value}, 1);
       return;
     }
-    widenBounds(document, value);
+    bounds.addValue(document, value);
     flatValues.initialize(findEntry(document), value);
     extendDensePrefix(document);
   }
@@ -133,7 +159,7 @@ public final class MutableColumn {
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   public void addOverflowValues(int document, long[] values, int valueCount) {
     for (int i = 0; i < valueCount; i++) {
-      widenBounds(document, values[i]);
+      bounds.addValue(document, values[i]);
     }
     overflow = overflow.append(document, values, valueCount);
     extendDensePrefix(document);
@@ -150,9 +176,14 @@ public final class MutableColumn {
    */
   public long getFlatValue(int document, long version) {
     long value = flatValues.get(findEntry(document), version);
-    return value == ABSENT && findOverride(document, version) instanceof UpdatedValues.Single single
-        ? single.value()
-        : value;
+    if (value != ABSENT) {
+      return value;
+    }
+    UpdatedValues override = findOverride(document, version);
+    if (override == null) {
+      return stored == null ? ABSENT : stored.openReader().getFlatValue(document);
+    }
+    return override instanceof UpdatedValues.Single single ? single.value() : ABSENT;
   }
 
   /** Returns the literal format of {@link #getFlatValue}, if that is not absent. */
@@ -164,10 +195,7 @@ public final class MutableColumn {
     if (override != null) {
       return override instanceof UpdatedValues.Single single ? single.literalFormat() : UNCHANGED;
     }
-
-    int entry = findEntry(document);
-    long word = literalFormats.get(entry / FORMATS_PER_WORD, version);
-    return (int) (word >>> (entry * FORMAT_BITS)) & FORMAT_MASK;
+    return literalFormats.getFormat(findEntry(document), version);
   }
 
   /** Returns the values as of {@code version}, or null if only a merge or no one has set them. */
@@ -184,7 +212,7 @@ public final class MutableColumn {
     return value == ABSENT ? null : new UpdatedValues.Term(dictionary.decodeTerm(value));
   }
 
-  private @Nullable UpdatedValues findOverride(int document, long version) {
+  @Nullable UpdatedValues findOverride(int document, long version) {
     ColumnOverrides current = overrides;
     return current == null ? null : current.entries.get(document, version);
   }
@@ -198,30 +226,39 @@ public final class MutableColumn {
     return dictionary != null;
   }
 
+  @Nullable KeywordDictionary findDictionary() {
+    return dictionary;
+  }
+
+  @Nullable SparseDocuments findSparseDocuments() {
+    return sparseDocuments;
+  }
+
+  OverflowValues getOverflow() {
+    return overflow;
+  }
+
+  boolean isStored() {
+    return isStored;
+  }
+
+  @Nullable StoredColumn findStoredColumn() {
+    return stored;
+  }
+
   /**
-   * Adds the values that {@code sourceDocument} has in {@code source} as of {@code version} to a
-   * new document. If the writer is changing them, the result is unspecified.
+   * Returns false only if no value was updated before the last change that this thread has seen.
    */
-  void addValuesOf(MutableColumn source, int sourceDocument, long version, int document) {
-    long value = source.getFlatValue(sourceDocument, version);
-    if (value != ABSENT) {
-      addFlatValue(
-          document,
-          dictionary == null
-              ? value
-              : dictionary.encodeTerm(requireNonNull(source.dictionary).decodeTerm(value)));
-      initializeLiteralFormat(document, source.getLiteralFormat(sourceDocument, version));
-      return;
-    }
-    long[] values =
-        switch (source.findOverride(sourceDocument, version)) {
-          case null -> source.overflow.findValues(sourceDocument);
-          case UpdatedValues.Multiple multiple -> multiple.values();
-          default -> null;
-        };
-    if (values != null) {
-      addOverflowValues(document, values, values.length);
-    }
+  boolean hasUpdates() {
+    return hasUpdates;
+  }
+
+  int getDensePrefixLength() {
+    return densePrefixLength;
+  }
+
+  void initializeDensePrefix(int length) {
+    densePrefixLength = length;
   }
 
   /** Returns whether the value or its literal format differs from that at {@code version}. */
@@ -234,21 +271,16 @@ public final class MutableColumn {
 
   /** Loads what {@link #update} reads into the processor's cache. The result has no meaning. */
   public long touch(int document) {
-    if (sparseDocuments != null) {
-      return 0;
-    }
-    long[] currentBounds = bounds;
-    int index = (document >>> BLOCK_SHIFT) * 2;
-    return flatValues.touch(document)
-        + literalFormats.get(document / FORMATS_PER_WORD)
-        + (index < currentBounds.length ? currentBounds[index] : 0);
+    return sparseDocuments != null
+        ? 0
+        : flatValues.touch(document)
+            + literalFormats.touchFormat(document)
+            + bounds.touchBlock(document);
   }
 
   /** Loads the literal format into the processor's cache. The result has no meaning. */
   long touchLiteralFormat(int document) {
-    return !hasUpdates || sparseDocuments != null
-        ? 0
-        : literalFormats.touch(document / FORMATS_PER_WORD);
+    return !hasUpdates || sparseDocuments != null ? 0 : literalFormats.touchFormat(document);
   }
 
   /** Loads a value that was updated into the processor's cache, after its literal format. */
@@ -263,7 +295,7 @@ public final class MutableColumn {
 
   /** Replaces the value of a document that has a {@link #getFlatValue}. */
   public void update(int document, long value, int literalFormat) {
-    if (overrides == null) {
+    if (overrides == null && !isStored) {
       setFlatValue(document, value, literalFormat, /* isPublished= */ true);
     } else {
       setValues(document, new UpdatedValues.Single(value, literalFormat), /* isPublished= */ true);
@@ -285,7 +317,9 @@ public final class MutableColumn {
               isPublished);
       case UpdatedValues.Single(long value, int literalFormat) -> {
         boolean hasOtherValues =
-            overflow.contains(document) || findOverride(document, VersionedArray.LATEST) != null;
+            isStored
+                || overflow.contains(document)
+                || findOverride(document, VersionedArray.LATEST) != null;
         if (value == ABSENT && !hasOtherValues) {
           clearFlatValue(document, isPublished);
         } else if (!hasOtherValues && hasRoomForFlatValue(document)) {
@@ -334,7 +368,7 @@ public final class MutableColumn {
   }
 
   private void recordOverride(int document, long value) {
-    widenBounds(document, value);
+    bounds.addValue(document, value);
     valueIndex.recordUpdate(document, value);
   }
 
@@ -354,24 +388,23 @@ public final class MutableColumn {
 
   private void storeEntry(int document, long value, int literalFormat, boolean isPublished) {
     int entry = findEntry(document);
-    long formatWord = computeFormatWord(entry, literalFormat);
     if (!hasUpdates) {
       // Written once, so that searches keep the cache line.
       hasUpdates = true;
     }
     if (isPublished) {
       flatValues.set(entry, value);
-      literalFormats.set(entry / FORMATS_PER_WORD, formatWord);
+      literalFormats.setFormat(entry, literalFormat, /* isPublished= */ true);
       // Either this thread sees a new index, or the thread that builds it sees this value.
       VarHandle.fullFence();
     } else {
       flatValues.initialize(entry, value);
-      literalFormats.initialize(entry / FORMATS_PER_WORD, formatWord);
+      literalFormats.setFormat(entry, literalFormat, /* isPublished= */ false);
     }
   }
 
   private void setFlatValue(int document, long value, int literalFormat, boolean isPublished) {
-    widenBounds(document, value);
+    bounds.addValue(document, value);
     storeEntry(document, value, literalFormat, isPublished);
     valueIndex.recordUpdate(document, value);
     rangeIndex.recordUpdate(document, value);
@@ -385,8 +418,7 @@ public final class MutableColumn {
   void initializeLiteralFormat(int document, int literalFormat) {
     if (literalFormat != UNCHANGED) {
       hasUpdates = true;
-      int entry = findEntry(document);
-      literalFormats.initialize(entry / FORMATS_PER_WORD, computeFormatWord(entry, literalFormat));
+      literalFormats.setFormat(findEntry(document), literalFormat, /* isPublished= */ false);
     }
   }
 
@@ -403,7 +435,7 @@ public final class MutableColumn {
         flatValues.openReader(version),
         sparseDocuments,
         overflow,
-        bounds,
+        bounds.getBlockBounds(),
         densePrefixLength >= liveDocumentLimit,
         currentOverrides == null ? null : currentOverrides.openReader(version));
   }
@@ -415,57 +447,36 @@ public final class MutableColumn {
   }
 
   /**
-   * Returns a copy of the latest state in another encoding. {@code overflowEncoder} receives the
-   * values of one document.
+   * Returns a document from {@code document} on, before which none has a value on the heap.
+   * Thread-safe.
    */
-  MutableColumn reencodeValues(
-      UndoLog undoLog,
-      int documentCount,
-      LongUnaryOperator encoder,
-      UnaryOperator<long[]> overflowEncoder) {
-    MutableColumn copy =
-        sparseDocuments == null
-            ? createDense(undoLog, Math.min(documentCount, getEntryCount()))
-            : createSparse(undoLog, sparseDocuments);
-    for (int document = findNextCandidate(0);
-        document < documentCount;
-        document = findNextCandidate(document + 1)) {
-      UpdatedValues override = findOverride(document, VersionedArray.LATEST);
-      long value = getFlatValue(document, VersionedArray.LATEST);
-      int format = getLiteralFormat(document, VersionedArray.LATEST);
-      long[] overflowValues = override == null ? overflow.findValues(document) : null;
-      if (override instanceof UpdatedValues.Multiple(long[] values, boolean hasElements)) {
-        copy.setValues(
-            document,
-            new UpdatedValues.Multiple(overflowEncoder.apply(values.clone()), hasElements),
-            /* isPublished= */ false);
-      } else if (value != ABSENT && override != null) {
-        copy.setValues(
-            document,
-            new UpdatedValues.Single(encoder.applyAsLong(value), format),
-            /* isPublished= */ false);
-      } else if (value != ABSENT) {
-        copy.addFlatValue(document, encoder.applyAsLong(value));
-        copy.initializeLiteralFormat(document, format);
-      } else if (overflowValues != null) {
-        long[] encodedValues = overflowEncoder.apply(overflowValues);
-        copy.addOverflowValues(document, encodedValues, encodedValues.length);
-      }
-    }
-    copy.densePrefixLength = densePrefixLength;
-    return copy;
-  }
-
-  /** Returns a document from {@code document} on, before which none has a value. Thread-safe. */
-  int findNextCandidate(int document) {
-    if (sparseDocuments == null) {
+  int findNextHeapCandidate(int document) {
+    if (sparseDocuments == null && !isStored) {
       return document;
     }
     ColumnOverrides current = overrides;
-    int member = sparseDocuments.findNextDocument(document);
+    int member =
+        sparseDocuments == null ? Integer.MAX_VALUE : sparseDocuments.findNextDocument(document);
     return current == null || member == document
         ? member
         : current.entries.findNextDocument(document, member);
+  }
+
+  /** Returns whether an index of all values fits the heap. */
+  boolean allowsValueIndex() {
+    return stored == null
+        || (stored instanceof StoredValues values
+            && values.getValueCount() <= MAX_INDEXED_STORED_COUNT);
+  }
+
+  /** Returns whether an index with an entry for every document is worth its heap. */
+  boolean allowsDenseIndex() {
+    if (stored instanceof StoredValues values) {
+      return allowsValueIndex()
+          && values.getValueCount()
+              >= Math.ceilDiv(values.layout().documentCount(), ColumnMerger.SPARSE_DIVISOR);
+    }
+    return sparseDocuments == null && stored == null;
   }
 
   /**
@@ -473,10 +484,11 @@ public final class MutableColumn {
    * column.
    */
   void buildIndexesOf(List<MutableColumn> sources, int documentCount) {
-    if (sources.stream().anyMatch(source -> source.valueIndex.isInUse())) {
+    if (allowsValueIndex() && sources.stream().anyMatch(source -> source.valueIndex.isInUse())) {
       valueIndex.buildIndex(documentCount);
     }
     if (sparseDocuments == null
+        && !isStored
         && overflow.documentCount() == 0
         && sources.stream().anyMatch(source -> source.rangeIndex.isInUse())) {
       rangeIndex.buildIndex(documentCount);
@@ -487,6 +499,9 @@ public final class MutableColumn {
     valueIndex.discardIndex();
     rangeIndex.discardIndex();
     updateLog.set(null);
+    if (stored instanceof StoredElements elements) {
+      elements.getElementColumn().discardIndexes();
+    }
   }
 
   /**
@@ -496,15 +511,16 @@ public final class MutableColumn {
     ColumnOverrides current = overrides;
     return flatValues.getCapacity()
         + overflow.documentCount()
+        + (stored instanceof StoredValues values ? values.layout().entryCount() : 0)
         + (current == null ? 0 : current.entries.getSlotCount());
   }
 
   long getMinimum() {
-    return minimum;
+    return bounds.getMinimum();
   }
 
   long getMaximum() {
-    return maximum;
+    return bounds.getMaximum();
   }
 
   ColumnIndexSlot<ValueIndex> getValueIndex() {
@@ -529,6 +545,9 @@ public final class MutableColumn {
     UpdateLog log = updateLog.get();
     return valueIndex.getMemoryBytes()
         + rangeIndex.getMemoryBytes()
+        + (stored instanceof StoredElements elements
+            ? elements.getElementColumn().getIndexBytes()
+            : 0)
         + (log == null ? 0 : log.getMemoryBytes());
   }
 
@@ -546,137 +565,31 @@ public final class MutableColumn {
         + literalFormats.getMemoryBytes()
         + overflow.getMemoryBytes()
         + (sparseDocuments == null ? 0 : (long) sparseDocuments.documents().length * Integer.BYTES)
-        + (long) bounds.length * Long.BYTES;
-  }
-
-  /** Writes the first {@code documentCount} documents as of {@code version}, without overrides. */
-  void writeTo(DataOutput output, int documentCount, long version) throws IOException {
-    output.writeByte(
-        (byte) (sparseDocuments != null ? SPARSE_FLAG : dictionary != null ? KEYWORD_FLAG : 0));
-    if (dictionary != null) {
-      UpdateSection.writeDictionary(output, dictionary);
-    }
-    if (sparseDocuments != null) {
-      sparseDocuments.writeTo(output);
-    }
-    output.writeVInt(Math.min(densePrefixLength, documentCount));
-    VersionedArrayCodec.write(output, flatValues, documentCount, version);
-    VersionedArrayCodec.write(
-        output, literalFormats, Math.ceilDiv(documentCount, FORMATS_PER_WORD), version);
-    overflow.writeTo(output, documentCount);
-  }
-
-  /** Inverts {@link #writeTo}. */
-  static MutableColumn readFrom(DataInput input, UndoLog undoLog) throws IOException {
-    MutableColumn column =
-        switch (input.readByte()) {
-          case SPARSE_FLAG -> createSparse(undoLog, SparseDocuments.readFrom(input));
-          case KEYWORD_FLAG ->
-              new MutableColumn(undoLog, null, UpdateSection.readDictionary(input), 0);
-          default -> createDense(undoLog, 0);
-        };
-    column.readValues(input);
-    return column;
-  }
-
-  /**
-   * Skips the output of {@link #writeTo}, and returns about the heap that reading it would take.
-   */
-  static long measureStored(DataInput input, boolean isWidenedLater) throws IOException {
-    long prefixBytes =
-        switch (input.readByte()) {
-          case SPARSE_FLAG ->
-              (long) SparseDocuments.readFrom(input).documents().length * Integer.BYTES;
-          case KEYWORD_FLAG -> UpdateSection.readDictionary(input).getMemoryBytes();
-          default -> 0;
-        };
-    int _ = input.readVInt();
-    return OVERHEAD_BYTES
-        + prefixBytes
-        + VersionedArrayCodec.measureStored(input, isWidenedLater)
-        + VersionedArrayCodec.measureStored(input, false)
-        + OverflowValues.measureStored(input);
-  }
-
-  private void readValues(DataInput input) throws IOException {
-    densePrefixLength = input.readVInt();
-    VersionedArrayCodec.read(input, flatValues);
-    VersionedArrayCodec.read(input, literalFormats);
-    hasUpdates = literalFormats.getCapacity() > 0;
-    OverflowValues storedOverflow = OverflowValues.readFrom(input);
-    overflow = storedOverflow;
-    widenBoundsToFlatValues();
-    for (int entry = 0; entry < storedOverflow.documentCount(); entry++) {
-      for (int i = storedOverflow.getStart(entry); i < storedOverflow.getStart(entry + 1); i++) {
-        widenBounds(storedOverflow.documents()[entry], storedOverflow.getValue(i));
-      }
-    }
-  }
-
-  /** Works by block, because the JIT compiled a loop over all entries without a safepoint poll. */
-  private void widenBoundsToFlatValues() {
-    VersionedArray.Reader reader = flatValues.openReader(VersionedArray.LATEST);
-    long[] values = new long[1 << BLOCK_SHIFT];
-    for (int start = 0; start < reader.getCapacity(); start += values.length) {
-      reader.readBlock(start >>> BLOCK_SHIFT, values);
-      long blockMinimum = Long.MAX_VALUE;
-      long blockMaximum = ABSENT;
-      for (long value : values) {
-        blockMinimum = Math.min(blockMinimum, value == ABSENT ? Long.MAX_VALUE : value);
-        blockMaximum = Math.max(blockMaximum, value);
-      }
-      if (blockMaximum != ABSENT) {
-        widenBounds(start, blockMinimum);
-        widenBounds(start, blockMaximum);
-      }
-    }
+        + (long) bounds.getBlockBounds().length * Long.BYTES;
   }
 
   private ColumnEntries createEntries(int documentCount) {
+    if (stored instanceof StoredValues values) {
+      return new ColumnEntries(
+          flatValues,
+          values.getValueCount(),
+          null,
+          values.openReader(),
+          overflow,
+          OverflowValues.EMPTY);
+    }
     int flatCount = sparseDocuments == null ? documentCount : sparseDocuments.documents().length;
     return new ColumnEntries(
-        flatValues, flatCount, sparseDocuments, overflow, OverflowValues.EMPTY);
+        flatValues, flatCount, sparseDocuments, null, overflow, OverflowValues.EMPTY);
   }
 
   private int findEntry(int document) {
     return sparseDocuments == null ? document : sparseDocuments.findEntry(document);
   }
 
-  private long computeFormatWord(int entry, int literalFormat) {
-    int shift = entry * FORMAT_BITS;
-    long word = literalFormats.get(entry / FORMATS_PER_WORD);
-    return (word & ~((long) FORMAT_MASK << shift)) | (long) literalFormat << shift;
-  }
-
   private void extendDensePrefix(int document) {
     if (densePrefixLength == document) {
       densePrefixLength = document + 1;
     }
-  }
-
-  private void widenBounds(int document, long value) {
-    int index = sparseDocuments == null ? (document >>> BLOCK_SHIFT) * 2 : 0;
-    long[] current = bounds;
-    if (index >= current.length) {
-      current = growBounds(current, index + 2);
-    }
-    if (value < current[index]) {
-      current[index] = value;
-      minimum = Math.min(minimum, value);
-    }
-    if (value > current[index + 1]) {
-      current[index + 1] = value;
-      maximum = Math.max(maximum, value);
-    }
-  }
-
-  private long[] growBounds(long[] current, int minimumLength) {
-    long[] grown = Arrays.copyOf(current, Math.max(minimumLength, current.length * 2));
-    for (int i = current.length; i < grown.length; i += 2) {
-      grown[i] = Long.MAX_VALUE;
-      grown[i + 1] = Long.MIN_VALUE;
-    }
-    bounds = grown;
-    return grown;
   }
 }

@@ -27,6 +27,8 @@ public final class NumericColumn {
   private final VersionedArray.Reader flatValues;
   private final @Nullable SparseDocuments sparseDocuments;
   private final OverflowValues overflow;
+  private final StoredColumn.@Nullable Reader stored;
+  private final boolean hasInitialLists;
   private final long[] bounds;
   private final long minimum;
   private final long maximum;
@@ -53,6 +55,10 @@ public final class NumericColumn {
     this.flatValues = flatValues;
     this.sparseDocuments = sparseDocuments;
     this.overflow = overflow;
+    StoredColumn storedColumn = column.findStoredColumn();
+    this.stored = storedColumn == null ? null : storedColumn.openReader();
+    this.hasInitialLists =
+        storedColumn == null ? overflow.documentCount() > 0 : storedColumn.isMultiValued();
     this.bounds = bounds;
     this.minimum = column.getMinimum();
     this.maximum = column.getMaximum();
@@ -72,6 +78,8 @@ public final class NumericColumn {
     this.flatValues = original.flatValues;
     this.sparseDocuments = original.sparseDocuments;
     this.overflow = original.overflow;
+    this.stored = original.stored;
+    this.hasInitialLists = original.hasInitialLists;
     this.bounds = original.bounds;
     this.minimum =
         overrides == null ? original.minimum : Math.min(original.minimum, overrides.getMinimum());
@@ -104,6 +112,15 @@ public final class NumericColumn {
         : new NumericColumn(this, narrowsValues, narrowsElementValues, null, false);
   }
 
+  /** Returns {@link #excludeUpdates} by element, if the segment's file has it in that form. */
+  public @Nullable NumericColumn findStoredElements() {
+    if (!(column.findStoredColumn() instanceof StoredElements elements)) {
+      return null;
+    }
+    NumericColumn reader = elements.openElementReader(version);
+    return narrowsElementValues ? reader.narrowValues(/* hasElementValues= */ false) : reader;
+  }
+
   /**
    * Returns this column by element, which was derived from {@code stored.excludeUpdates()}, with
    * the updates that {@code stored} has.
@@ -118,10 +135,12 @@ public final class NumericColumn {
       return this;
     }
     LongUnaryOperator converter =
-        stored.narrowsElementValues ? NumericColumn::narrowValue : LongUnaryOperator.identity();
+        stored.narrowsElementValues && !narrowsValues
+            ? NumericColumn::narrowValue
+            : LongUnaryOperator.identity();
     return new NumericColumn(
         this,
-        /* narrowsValues= */ false,
+        narrowsValues,
         /* narrowsElementValues= */ false,
         updates.openElementReader(stored.version, findParent, findStart, converter),
         /* isDense= */ false);
@@ -134,16 +153,45 @@ public final class NumericColumn {
 
   /** Returns whether a document may have values that {@link #get} does not return. */
   public boolean isMultiValued() {
-    return overflow.documentCount() > 0 || (overrides != null && overrides.isMultiValued());
+    return hasInitialLists || (overrides != null && overrides.isMultiValued());
   }
 
   /** Returns the only value of {@code document}, or {@link #ABSENT}. */
   public long get(int document) {
-    long value =
-        convertValue(
-            flatValues.get(
-                sparseDocuments == null ? document : sparseDocuments.findEntry(document)));
+    long value = convertValue(getFlatValue(document));
     return overrides == null ? value : applyOverride(overrides, document, value);
+  }
+
+  /** Returns the flat value of {@code document}, without overrides or a conversion. */
+  long getFlatValue(int document) {
+    if (stored != null) {
+      return stored.getFlatValue(document);
+    }
+    return flatValues.get(sparseDocuments == null ? document : sparseDocuments.findEntry(document));
+  }
+
+  /** Returns a copy of the list that {@code document} had before any update, if it had one. */
+  long @Nullable [] findInitialList(int document) {
+    if (stored == null) {
+      return overflow.findValues(document);
+    }
+    int count = stored.locateList(document);
+    if (count == 0) {
+      return null;
+    }
+    long[] values = new long[count];
+    Arrays.setAll(values, stored::getListValue);
+    return values;
+  }
+
+  /** Returns a document from {@code document} on, before which none has a value. */
+  int findNextCandidate(int document) {
+    if (stored == null) {
+      return column.findNextHeapCandidate(document);
+    }
+    int member = stored.findNextDocument(document);
+    ColumnOverrides updates = column.findOverrides();
+    return updates == null ? member : updates.entries.findNextDocument(document, member);
   }
 
   private long applyOverride(ValueOverrides reader, int document, long flatValue) {
@@ -166,7 +214,11 @@ public final class NumericColumn {
 
   private void gatherFlatValues(int[] documents, int count, long[] values) {
     if (sparseDocuments == null) {
-      flatValues.gather(documents, count, values);
+      if (stored == null) {
+        flatValues.gather(documents, count, values);
+      } else {
+        stored.gatherFlatValues(documents, count, values);
+      }
       convertValues(values, count);
       return;
     }
@@ -196,7 +248,11 @@ public final class NumericColumn {
 
   private void readFlatBlock(int block, long[] values) {
     if (sparseDocuments == null) {
-      flatValues.readBlock(block, values);
+      if (stored == null) {
+        flatValues.readBlock(block, values);
+      } else {
+        stored.readFlatValues(block * BLOCK_SIZE, BLOCK_SIZE, values);
+      }
       convertValues(values, BLOCK_SIZE);
       return;
     }
@@ -235,6 +291,9 @@ public final class NumericColumn {
     if (overrideCount != ValueOverrides.NOT_OVERRIDDEN) {
       return overrideCount;
     }
+    if (stored != null) {
+      return stored.locateList(document);
+    }
     locateOverflow(document);
     return overflowEnd - overflowStart;
   }
@@ -250,6 +309,10 @@ public final class NumericColumn {
     }
     if (overrides != null && overrides.locateValues(document) != ValueOverrides.NOT_OVERRIDDEN) {
       return convertValue(overrides.getValue(valueIndex));
+    }
+    if (stored != null) {
+      int _ = stored.locateList(document);
+      return convertValue(stored.getListValue(valueIndex));
     }
     locateOverflow(document);
     return convertValue(overflow.getValue(overflowStart + valueIndex));
@@ -280,14 +343,14 @@ public final class NumericColumn {
   public long getBlockMinimum(int block) {
     int index = findBoundsIndex(block);
     long bound = index < bounds.length ? convertValue(bounds[index]) : Long.MAX_VALUE;
-    return overrides == null ? bound : Math.min(bound, overrides.getMinimum());
+    return overrides == null ? bound : Math.min(bound, convertValue(overrides.getMinimum()));
   }
 
   /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
   public long getBlockMaximum(int block) {
     int index = findBoundsIndex(block);
     long bound = index < bounds.length ? convertValue(bounds[index + 1]) : Long.MIN_VALUE;
-    return overrides == null ? bound : Math.max(bound, overrides.getMaximum());
+    return overrides == null ? bound : Math.max(bound, convertValue(overrides.getMaximum()));
   }
 
   /**
@@ -314,7 +377,7 @@ public final class NumericColumn {
 
   /** Builds a part of the index of {@link #findLookupIndex}, if that is missing or stale. */
   public void buildLookupIndex(int documentCount, int buildBudget) {
-    if (hasIndexedOverrides()) {
+    if (hasIndexedOverrides() && column.allowsValueIndex()) {
       ValueIndex _ = column.getValueIndex().findIndex(version, documentCount, buildBudget);
     }
   }
@@ -331,7 +394,7 @@ public final class NumericColumn {
   }
 
   private boolean isIndexable() {
-    return !isMultiValued() && sparseDocuments == null && !narrowsValues && overrides == null;
+    return !isMultiValued() && column.allowsDenseIndex() && !narrowsValues && overrides == null;
   }
 
   /**
@@ -339,7 +402,7 @@ public final class NumericColumn {
    * not be growing.
    */
   public @Nullable UpdateLog findUpdateLog(int documentCount) {
-    return isIndexable() ? column.obtainUpdateLog(documentCount) : null;
+    return isIndexable() && stored == null ? column.obtainUpdateLog(documentCount) : null;
   }
 
   /** Returns the position in the undo log as of which this reads. */
@@ -368,13 +431,15 @@ public final class NumericColumn {
 
   /** Returns where the bounds of {@code block} start, or an index past all if it has no value. */
   private int findBoundsIndex(int block) {
-    if (sparseDocuments == null) {
+    int nextDocument;
+    if (stored != null) {
+      nextDocument = stored.findNextDocument(block * BLOCK_SIZE);
+    } else if (sparseDocuments != null) {
+      nextDocument = sparseDocuments.findNextDocument(block * BLOCK_SIZE);
+    } else {
       return block * 2;
     }
-    return overrides != null
-            || sparseDocuments.findNextDocument(block * BLOCK_SIZE) / BLOCK_SIZE == block
-        ? 0
-        : bounds.length;
+    return overrides != null || nextDocument / BLOCK_SIZE == block ? 0 : bounds.length;
   }
 
   private void locateOverflow(int document) {

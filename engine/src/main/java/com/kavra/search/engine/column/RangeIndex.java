@@ -3,6 +3,7 @@ package com.kavra.search.engine.column;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.postings.set.Window;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * Bitmaps of the documents whose value is at least each of about 16 bounds, so that a range filter
@@ -21,6 +22,7 @@ public final class RangeIndex extends ColumnIndex {
 
   private static final int FIRST_PRESENT_BUCKET = 1;
 
+  private final IntToLongFunction valueReader;
   private final ValueBuckets buckets;
 
   /** Written by the writer thread alone. A snapshot orders the updates that a reader must see. */
@@ -37,9 +39,11 @@ public final class RangeIndex extends ColumnIndex {
   private long minValue = Long.MAX_VALUE;
   private long maxValue = Long.MIN_VALUE;
 
-  RangeIndex(VersionedArray values, int documentCount) {
+  /** {@code valueReader} returns the latest flat values, and is called by one thread at a time. */
+  RangeIndex(VersionedArray values, IntToLongFunction valueReader, int documentCount) {
     super(values, documentCount, documentCount / INVERSE_MAX_CHANGED_SHARE);
-    buckets = new ValueBuckets(values::get, documentCount, BUCKET_COUNT, SAMPLES_PER_BUCKET);
+    this.valueReader = valueReader;
+    buckets = new ValueBuckets(valueReader, documentCount, BUCKET_COUNT, SAMPLES_PER_BUCKET);
     changed = new long[Math.ceilDiv(documentCount, Long.SIZE)];
     bitmaps = new long[buckets.getCount()][];
     bitmapSizes = new int[buckets.getCount() + 1];
@@ -104,7 +108,7 @@ public final class RangeIndex extends ColumnIndex {
     Arrays.fill(wordsByBucket, 0);
     int end = Math.min(documentCount, (wordIndex + 1) * Long.SIZE);
     for (int document = wordIndex * Long.SIZE; document < end; document++) {
-      long value = values.get(document);
+      long value = valueReader.applyAsLong(document);
       wordsByBucket[buckets.findBucket(value)] |= 1L << document;
       minValue = value == VersionedArray.ABSENT ? minValue : Math.min(minValue, value);
       maxValue = Math.max(maxValue, value);

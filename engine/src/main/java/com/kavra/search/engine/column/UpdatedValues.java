@@ -31,6 +31,11 @@ public sealed interface UpdatedValues {
   /** The only term of a keyword field. */
   record Term(BytesRef term) implements UpdatedValues {}
 
+  /** Returns whether {@code values} clear the field. */
+  static boolean isEmpty(UpdatedValues values) {
+    return values instanceof Single single && single.value == VersionedArray.ABSENT;
+  }
+
   default long getMemoryBytes() {
     return switch (this) {
       case Single _ -> 24;

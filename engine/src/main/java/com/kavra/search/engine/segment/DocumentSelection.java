@@ -3,19 +3,25 @@ package com.kavra.search.engine.segment;
 import com.kavra.search.engine.column.DocumentStatus;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.WorkingDirectory;
+import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentOrder;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.InputRanges;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * The documents of some leaves that go into new segments, and their numbers there. In each segment
- * the live documents come first, then the tombstones. Immutable.
+ * the live documents come first, then the tombstones.
  */
 public final class DocumentSelection {
   /** The output index of a partition that is not selected. */
@@ -106,6 +112,29 @@ public final class DocumentSelection {
     builder.finishOutput(segment.getLiveDocumentLimit(documentCount));
     return new DocumentSelection(
         new Input(segment, columns, documentCount), builder.build(), segment);
+  }
+
+  /**
+   * From feature version 6, writes the columns that each segment keeps off the heap, as of {@code
+   * version}. It must precede the segments and their other columns, and {@link
+   * #releaseStoredColumns} must follow those, also if this throws.
+   */
+  public void storeColumns(
+      WorkingDirectory directory,
+      Mapping mapping,
+      FeatureVersion featureVersion,
+      long version,
+      StepRunner runner)
+      throws IOException {
+    if (featureVersion.isAtLeast(FeatureVersion.V6)) {
+      for (SelectedSegment segment : segments) {
+        segment.storeColumns(directory, mapping, version, runner);
+      }
+    }
+  }
+
+  public void releaseStoredColumns(WorkingDirectory directory) throws IOException {
+    IOUtils.applyToAll(segments, segment -> segment.releaseColumnsFile(directory));
   }
 
   public List<Input> getInputs() {

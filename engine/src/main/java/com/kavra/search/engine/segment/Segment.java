@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.kavra.search.engine.IdHashIndex;
+import com.kavra.search.engine.column.StoredColumnsFile;
+import com.kavra.search.engine.element.ElementTermsFile;
 import com.kavra.search.engine.forward.ForwardFile;
 import com.kavra.search.engine.forward.ForwardFileWriter;
 import com.kavra.search.engine.forward.StoredRows;
@@ -75,6 +77,8 @@ public final class Segment implements LeafContent, IdHashIndex {
   private final @Nullable ForwardFile forwardFile;
   private final long estimatedForwardBytes;
   private final @Nullable OrdinalsFile ordinalsFile;
+  private final @Nullable ElementTermsFile elementTermsFile;
+  private final @Nullable SharedColumnsFile columnsFile;
   private final SegmentCooccurrences cooccurrences;
   private final SegmentVectors vectors;
   private final Map<CooccurrenceFormat, DocumentCost> cooccurrenceCosts;
@@ -88,6 +92,7 @@ public final class Segment implements LeafContent, IdHashIndex {
       WorkingDirectory workingDirectory,
       LeafFiles files,
       @Nullable IdFilter knownIdFilter,
+      @Nullable SharedColumnsFile knownColumnsFile,
       List<Closeable> resources)
       throws IOException {
     this.workingDirectory = workingDirectory;
@@ -135,6 +140,25 @@ public final class Segment implements LeafContent, IdHashIndex {
                 arena,
                 workingDirectory.getDamageRecorder())
             : null;
+    elementTermsFile =
+        files.extensions().contains(ElementTermsFile.EXTENSION)
+            ? ElementTermsFile.open(
+                workingDirectory.getDirectory(),
+                files.baseName(),
+                arena,
+                workingDirectory.getDamageRecorder())
+            : null;
+    if (knownColumnsFile != null) {
+      knownColumnsFile.references().retain();
+    }
+    columnsFile =
+        knownColumnsFile == null && files.extensions().contains(StoredColumnsFile.EXTENSION)
+            ? SharedColumnsFile.open(
+                workingDirectory, files.getFileName(StoredColumnsFile.EXTENSION))
+            : knownColumnsFile;
+    if (columnsFile != null) {
+      resources.add(columnsFile.references()::release);
+    }
     forwardFile =
         files.extensions().contains(ForwardFile.EXTENSION)
             ? ForwardFile.open(
@@ -171,16 +195,19 @@ public final class Segment implements LeafContent, IdHashIndex {
   /** Opens {@code files} in the working directory, which the segment then owns. */
   public static Segment open(WorkingDirectory workingDirectory, LeafFiles files)
       throws IOException {
-    return open(workingDirectory, files, /* idFilter= */ null);
+    return open(workingDirectory, files, /* idFilter= */ null, /* columnsFile= */ null);
   }
 
   /** Opens a segment whose {@code idFilter} may be known, which spares a pass over its ids. */
   static Segment open(
-      WorkingDirectory workingDirectory, LeafFiles files, @Nullable IdFilter idFilter)
+      WorkingDirectory workingDirectory,
+      LeafFiles files,
+      @Nullable IdFilter idFilter,
+      @Nullable SharedColumnsFile columnsFile)
       throws IOException {
     List<Closeable> resources = new ArrayList<>();
     try {
-      return new Segment(workingDirectory, files, idFilter, resources);
+      return new Segment(workingDirectory, files, idFilter, columnsFile, resources);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(resources);
       throw e;
@@ -220,6 +247,14 @@ public final class Segment implements LeafContent, IdHashIndex {
   /** Returns whether a merge has ordered the documents by the topic of their text. */
   public boolean isClustered() {
     return metadata.isClustered();
+  }
+
+  public @Nullable StoredColumnsFile findColumnsFile() {
+    return columnsFile == null ? null : columnsFile.file();
+  }
+
+  public @Nullable ElementTermsFile findElementTermsFile() {
+    return elementTermsFile;
   }
 
   public SegmentCooccurrences getCooccurrences() {
@@ -269,6 +304,9 @@ public final class Segment implements LeafContent, IdHashIndex {
       forwardFile.prefaultPages();
     }
     vectors.prefaultPages();
+    if (columnsFile != null) {
+      columnsFile.file().prefaultPages();
+    }
   }
 
   /**
@@ -550,6 +588,8 @@ public final class Segment implements LeafContent, IdHashIndex {
   public long getMemoryBytes() {
     return metadata.partitions().getMemoryBytes()
         + idFilter.getMemoryBytes()
+        + (elementTermsFile == null ? 0 : elementTermsFile.getMemoryBytes())
+        + (columnsFile == null ? 0 : columnsFile.file().getMemoryBytes())
         + postings.getMemoryBytes()
         + cooccurrences.getMemoryBytes();
   }
@@ -567,6 +607,10 @@ public final class Segment implements LeafContent, IdHashIndex {
 
   LeafFiles getFiles() {
     return files;
+  }
+
+  @Nullable SharedColumnsFile findSharedColumnsFile() {
+    return columnsFile;
   }
 
   IdFilter getIdFilter() {

@@ -98,7 +98,8 @@ public final class SegmentLinker {
       return Segment.open(
           workingDirectory,
           SegmentWriter.listFiles(baseName, directory, linkNames),
-          source.getIdFilter());
+          source.getIdFilter(),
+          source.findSharedColumnsFile());
     } catch (IOException | RuntimeException e) {
       workingDirectory.delete(SegmentWriter.listFiles(baseName, directory, linkNames));
       throw e;

@@ -3,6 +3,8 @@ package com.kavra.search.engine.segment;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import com.kavra.search.engine.column.StoredColumnsFile;
+import com.kavra.search.engine.element.ElementTermsWriter;
 import com.kavra.search.engine.leaf.LeafContent.LeafFiles;
 import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.ordinals.OrdinalsFile;
@@ -79,6 +81,10 @@ public final class SegmentWriter {
     try {
       for (SegmentWriter writer : writers) {
         writer.linkSourceFiles();
+        SelectedSegment selected = writer.plan.selected();
+        if (selected.findColumnsFile() != null) {
+          writer.linkFile(selected.getColumnsFileName(), StoredColumnsFile.EXTENSION);
+        }
       }
       runner.runConcurrently(
           () -> {
@@ -92,7 +98,12 @@ public final class SegmentWriter {
         writers.get(index).writeVectors(selection, index, runner);
       }
       for (SegmentWriter writer : writers) {
-        segments.add(Segment.open(workingDirectory, writer.listCreatedFiles(), writer.idFilter));
+        segments.add(
+            Segment.open(
+                workingDirectory,
+                writer.listCreatedFiles(),
+                writer.idFilter,
+                writer.plan.selected().findColumnsFile()));
       }
       return segments;
     } catch (IOException | RuntimeException e) {
@@ -136,7 +147,11 @@ public final class SegmentWriter {
           writer.linkFile(source.getFiles().getFileName(extension), extension);
         }
       }
-      return Segment.open(workingDirectory, writer.listCreatedFiles(), writer.idFilter);
+      return Segment.open(
+          workingDirectory,
+          writer.listCreatedFiles(),
+          writer.idFilter,
+          source.findSharedColumnsFile());
     } catch (IOException | RuntimeException e) {
       workingDirectory.delete(writer.listCreatedFiles());
       throw e;
@@ -170,7 +185,9 @@ public final class SegmentWriter {
   private void writeDerivedFiles(FeatureVersion version, OptionalIndexes indexes, StepRunner runner)
       throws IOException {
     boolean hasOrdinals = OrdinalsFile.shouldWrite(version, plan.metadata().documentCount());
-    if (!hasOrdinals && indexes.equals(OptionalIndexes.NONE)) {
+    SharedColumnsFile columns = plan.selected().findColumnsFile();
+    boolean hasElements = columns != null && columns.file().hasLevels();
+    if (!hasOrdinals && !hasElements && indexes.equals(OptionalIndexes.NONE)) {
       return;
     }
     try (SegmentPostings postings =
@@ -178,6 +195,15 @@ public final class SegmentWriter {
             workingDirectory.getDirectory(), baseName, workingDirectory.getDamageRecorder())) {
       if (hasOrdinals) {
         OrdinalsWriter.writeFile(directory, baseName, postings, runner.getCancellationCheck());
+      }
+      if (columns != null && hasElements) {
+        ElementTermsWriter.writeFile(
+            directory,
+            baseName,
+            postings,
+            columns.file(),
+            plan.selected().getColumnsMapping(),
+            runner.getCancellationCheck());
       }
       indexes.writeFiles(directory, baseName, postings, SegmentCooccurrences.createEmpty(), runner);
     }

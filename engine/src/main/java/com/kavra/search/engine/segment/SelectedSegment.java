@@ -1,19 +1,28 @@
 package com.kavra.search.engine.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.kavra.search.engine.column.ColumnMerger;
 import com.kavra.search.engine.column.LeafColumns;
+import com.kavra.search.engine.column.MergeInputs;
+import com.kavra.search.engine.column.StoredColumnsFile;
+import com.kavra.search.engine.column.StoredColumnsWriter;
 import com.kavra.search.engine.column.UndoLog;
 import com.kavra.search.engine.io.Prefetch;
 import com.kavra.search.engine.leaf.LeafContent;
+import com.kavra.search.engine.leaf.WorkingDirectory;
 import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
+import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The documents of a {@link DocumentSelection} that form one segment. Immutable. */
+/** The documents of a {@link DocumentSelection} that form one segment. */
 public final class SelectedSegment {
   /** Receives a selected document by its old number. */
   interface DocumentVisitor {
@@ -28,6 +37,9 @@ public final class SelectedSegment {
   private final OutputRange range;
   private final IntSet partitionOrdinals;
   private final boolean isClustered;
+  private @Nullable String columnsFileName;
+  private @Nullable Mapping columnsMapping;
+  private @Nullable SharedColumnsFile columnsFile;
 
   SelectedSegment(
       List<Input> inputs,
@@ -52,8 +64,53 @@ public final class SelectedSegment {
 
   /** Returns the columns of the new segment as of {@code version}. */
   public LeafColumns copyColumns(UndoLog undoLog, long version, StepRunner runner) {
-    List<LeafColumns> columns = inputs.stream().map(Input::columns).toList();
-    return new ColumnMerger(columns, permutation, range, version, undoLog).mergeColumns(runner);
+    return new ColumnMerger(
+            listColumns(version), columnsFile == null ? null : columnsFile.file(), undoLog)
+        .mergeColumns(runner);
+  }
+
+  /** Implements {@link DocumentSelection#storeColumns}. */
+  void storeColumns(WorkingDirectory directory, Mapping mapping, long version, StepRunner runner)
+      throws IOException {
+    String fileName = directory.createBaseName() + "." + StoredColumnsFile.EXTENSION;
+    columnsFileName = fileName;
+    columnsMapping = mapping;
+    if (StoredColumnsWriter.writeFile(
+        listColumns(version),
+        mapping,
+        directory.getDirectory(),
+        fileName,
+        runner.getCancellationCheck())) {
+      columnsFile = SharedColumnsFile.open(directory, fileName);
+    }
+  }
+
+  /** Releases the file of {@link #storeColumns}. A segment has its own link and reference. */
+  void releaseColumnsFile(WorkingDirectory directory) throws IOException {
+    if (columnsFile != null) {
+      columnsFile.references().release();
+      columnsFile = null;
+    }
+    if (columnsFileName != null) {
+      Files.deleteIfExists(directory.getDirectory().getDirectory().resolve(columnsFileName));
+    }
+  }
+
+  @Nullable SharedColumnsFile findColumnsFile() {
+    return columnsFile;
+  }
+
+  Mapping getColumnsMapping() {
+    return requireNonNull(columnsMapping);
+  }
+
+  String getColumnsFileName() {
+    return requireNonNull(columnsFileName);
+  }
+
+  private MergeInputs listColumns(long version) {
+    return new MergeInputs(
+        inputs.stream().map(Input::columns).toList(), permutation, range, version);
   }
 
   boolean isClustered() {

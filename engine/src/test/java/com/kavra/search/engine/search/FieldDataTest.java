@@ -131,7 +131,7 @@ final class FieldDataTest {
   }
 
   @Test
-  void mergeBuildsTheElementDataThatSearchesUse() throws IOException {
+  void version5MergeBuildsTheElementDataThatSearchesUse() throws IOException {
     String request =
         """
         {"size": 0, "track_total_hits": true, "query": {"nested": {"path": "variants", "query": {"bool": {"filter": [
@@ -144,6 +144,7 @@ final class FieldDataTest {
         createFixture(
             """
             {"variants": {"type": "nested", "properties": {"color": {"type": "keyword"}, "stock": {"type": "integer"}}}}""")) {
+      fixture.setEngineFeatureVersion(FeatureVersion.V5);
       addSources(fixture, 0, sources);
       assertThat(fixture.search(request).totalHits().value()).isEqualTo(SEGMENT_SIZE * 2 / 5);
       long firstBytes = fixture.getCache().getUsedBytes();

@@ -40,22 +40,24 @@ final class ElementColumn extends ElementData {
       NumericColumn stored,
       ElementJoin join) {
     int elementCount = join.getElementCount();
-    NumericColumn original = stored.excludeUpdates();
-    return loadData(
-            context,
-            level,
-            ElementColumn.class,
-            field,
-            () -> new ElementColumn(elementCount),
-            join.getParentCount(),
-            (data, document) ->
-                data.appendDocument(original.getValues(document), join.getStart(document)))
-        .column
-        .openReader(VERSION, elementCount)
-        .includeUpdates(
-            stored,
-            element -> element < elementCount ? join.getParent(element) : -1,
-            join::getStart);
+    NumericColumn column = stored.findStoredElements();
+    if (column == null) {
+      NumericColumn original = stored.excludeUpdates();
+      column =
+          loadData(
+                  context,
+                  level,
+                  ElementColumn.class,
+                  field,
+                  () -> new ElementColumn(elementCount),
+                  join.getParentCount(),
+                  (data, document) ->
+                      data.appendDocument(original.getValues(document), join.getStart(document)))
+              .column
+              .openReader(VERSION, elementCount);
+    }
+    return column.includeUpdates(
+        stored, element -> element < elementCount ? join.getParent(element) : -1, join::getStart);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search.nested;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.scheduler.CurrentTask;
 
 /**
@@ -75,6 +76,24 @@ public sealed interface ElementJoin {
     @Override
     public int getParent(int element) {
       return parents[element];
+    }
+  }
+
+  /** From the documents of a segment whose files number the elements. */
+  record Stored(ElementStarts starts) implements ElementJoin {
+    @Override
+    public int getParentCount() {
+      return starts.getDocumentCount();
+    }
+
+    @Override
+    public int getStart(int parent) {
+      return starts.getStart(parent);
+    }
+
+    @Override
+    public int getParent(int element) {
+      return starts.getDocument(element);
     }
   }
 

@@ -5,9 +5,11 @@ import com.kavra.search.engine.IdHashIndex;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.column.DocumentBits;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.search.cache.CacheKey;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafValue;
@@ -123,6 +125,12 @@ public final class ElementLeaf implements Leaf {
   /** Returns where an element of a live document is in that document. */
   public NestedElement identifyElement(int element) {
     return locateElement(element).element();
+  }
+
+  /** Returns the postings of a frequent term without positions, if the segment has stored them. */
+  public @Nullable TermPostings findStoredPostings(String fieldName, String term) {
+    FieldMapping field = findCompleteField(fieldName);
+    return field == null ? null : root.findElementPostings(field, term);
   }
 
   @Override
@@ -264,6 +272,10 @@ public final class ElementLeaf implements Leaf {
   private static ElementJoin loadParentJoin(LeafContext rootContext, Leaf parent, String level) {
     FieldMapping field = parent.getLevels().findCountField(level);
     if (field != null) {
+      ElementStarts starts = parent.findElementStarts(field);
+      if (starts != null) {
+        return new ElementJoin.Stored(starts);
+      }
       NumericColumn counts =
           parent instanceof ElementLeaf outer
               ? outer.findColumn(field)

@@ -95,18 +95,9 @@ record ElementTerms(FieldTerms stored, ElementJoin join, @Nullable NumericColumn
     }
 
     private void appendOccurrence(int document, int position, PostingsBuffer target) {
-      int element = field.join.getStart(document);
-
-      NumericColumn texts = field.textValues;
-      if (texts == null) {
-        element += position;
-      } else {
-        // The position limit of an absent value is 0.
-        element = Math.max(element, lastElement);
-        while (position >= ElementValues.getPositionLimit(texts.get(element))) {
-          element++;
-        }
-      }
+      int element =
+          ElementValues.findElement(
+              field.textValues, field.join.getStart(document), lastElement, position);
       if (element == lastElement) {
         target.appendLaterPosition(position, /* isSecond= */ ++positionCount == 2);
       } else {

@@ -14,6 +14,7 @@ import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.engine.search.match.SetMatcher;
+import com.kavra.search.engine.search.nested.ElementLeaf;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -122,8 +123,10 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
   public StepwiseBuilder<Copy> createLoader(LeafContext context) {
     int maxDocument = context.getLeaf().getMaxDocument();
     TermPostings stored =
-        requireNonNull(context.getLeaf().getTerms(term.field()))
-            .findPostings(new BytesRef(term.term()));
+        context.getLeaf() instanceof ElementLeaf elements
+            ? requireNonNull(elements.findStoredPostings(term.field(), term.term()))
+            : requireNonNull(context.getLeaf().getTerms(term.field()))
+                .findPostings(new BytesRef(term.term()));
     DocumentSet documents = stored.getDocuments();
     if (!isFrequent(stored, context)) {
       return _ -> createCopy(stored, documents, maxDocument);

@@ -47,7 +47,13 @@ public final class TermResolver {
 
   /** Returns the postings of {@code key}, or empty ones if {@code context} gets suspended. */
   public Postings getPostings(PostingsKey key, LeafContext context) {
-    if (context.getLeaf() instanceof ElementLeaf) {
+    if (context.getLeaf() instanceof ElementLeaf elements) {
+      if (key instanceof PostingsKey.SingleTerm term) {
+        TermPostings stored = elements.findStoredPostings(term.field(), term.term());
+        if (stored != null) {
+          return new IndexedPostings(ResidentTerm.resolvePostings(term, stored, context));
+        }
+      }
       return context.getValue(key);
     }
     if (key instanceof PostingsKey.SingleTerm term) {

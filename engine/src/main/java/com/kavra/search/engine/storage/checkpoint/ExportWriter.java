@@ -24,6 +24,7 @@ import com.kavra.search.engine.storage.state.MergeBudget;
 import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import com.kavra.search.engine.storage.state.PartitionCounters;
+import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.PartitionId;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -82,6 +83,7 @@ public final class ExportWriter implements SnapshotWriter {
   private static final long MIN_MARGIN_BYTES = 2 << 20;
 
   private final EngineContext context;
+  private final FeatureVersion featureVersion;
   private StepRunner runner;
   private boolean writesForwardIndex;
   private final List<Request> requests;
@@ -107,6 +109,7 @@ public final class ExportWriter implements SnapshotWriter {
       boolean keepsWriteReserve) {
     this.keepsWriteReserve = keepsWriteReserve;
     this.context = context;
+    featureVersion = context.getFeatureVersion();
     isForwardIndexSupported = ForwardFile.isSupported(context.getFeatureVersion());
     this.runner = StepRunner.createSerial(context::checkNotClosed);
     this.requests = requests;
@@ -124,6 +127,9 @@ public final class ExportWriter implements SnapshotWriter {
       SnapshotWriter.super.writeSnapshot(snapshot);
     } finally {
       context.memory().getMergeBudget().addExportBytes(-reservedBytes);
+      if (selection != null) {
+        selection.releaseStoredColumns(context.workingDirectory());
+      }
     }
   }
 
@@ -140,6 +146,12 @@ public final class ExportWriter implements SnapshotWriter {
             context.settings().getHelperCount(documentCount),
             documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
             () -> context::checkNotClosed);
+    selection.storeColumns(
+        context.workingDirectory(),
+        snapshot.getMapping(),
+        featureVersion,
+        snapshot.getVersion(),
+        runner);
     for (int index = 0; index < requests.size(); index++) {
       context.checkNotClosed();
       CheckpointDirectory directory = directories.get(index);

@@ -169,6 +169,9 @@ final class LeafLoader {
                               directory, entry.files().baseName(), context.undoLog())),
                   () -> content.set(openContent(entry.files(), createRunner(helperCount)))));
       ColumnsFile.LoadedColumns loaded = requireNonNull(columns.get());
+      if (content.get() instanceof Segment segment) {
+        loaded.columns().attachStoredColumns(segment.findColumnsFile());
+      }
       OpenLeaf leaf =
           new OpenLeaf(
               requireNonNull(content.get()),

@@ -63,24 +63,17 @@ final class MergeTask extends SegmentTask {
       return;
     }
     permutation = selection.getPermutation();
-    CooccurrenceAllowance cooccurrences = plan.cooccurrences();
-    List<Segment> segments =
-        SegmentWriter.write(
-            context.workingDirectory(),
-            context.workingDirectory().getDirectory(),
-            selection,
-            context.getFeatureVersion(),
-            plan.dictionary(),
-            plan.sourceLimits(),
-            new OptionalIndexes(
-                plan.writesForwardIndex(),
-                cooccurrences == null ? null : cooccurrences.createBudget(inputLeaves, mapping)),
-            runner);
-    if (order instanceof ClusteredOrder clustered) {
-      clustered.recordSegment(segments.getFirst());
+    List<Segment> segments;
+    try {
+      segments = writeSegments(selection, runner);
+      if (order instanceof ClusteredOrder clustered) {
+        clustered.recordSegment(segments.getFirst());
+      }
+      changedDocuments.forEach(changed -> changed.drain(_ -> {}));
+      openOutputs(selection, segments, runner);
+    } finally {
+      selection.releaseStoredColumns(context.workingDirectory());
     }
-    changedDocuments.forEach(changed -> changed.drain(_ -> {}));
-    openOutputs(selection, segments, runner);
     for (int index = 0; index < outputs.size(); index++) {
       // Source reads during a long merge may have evicted what it wrote.
       segments.get(index).loadIndexPages();
@@ -99,6 +92,24 @@ final class MergeTask extends SegmentTask {
     while (copyChanges() > MAX_CHANGES_FOR_WRITER && round < MAX_CATCH_UP_ROUNDS) {
       round++;
     }
+  }
+
+  private List<Segment> writeSegments(DocumentSelection selection, StepRunner runner)
+      throws IOException {
+    CooccurrenceAllowance cooccurrences = plan.cooccurrences();
+    selection.storeColumns(
+        context.workingDirectory(), mapping, context.getFeatureVersion(), LATEST, runner);
+    return SegmentWriter.write(
+        context.workingDirectory(),
+        context.workingDirectory().getDirectory(),
+        selection,
+        context.getFeatureVersion(),
+        plan.dictionary(),
+        plan.sourceLimits(),
+        new OptionalIndexes(
+            plan.writesForwardIndex(),
+            cooccurrences == null ? null : cooccurrences.createBudget(inputLeaves, mapping)),
+        runner);
   }
 
   private DocumentOrder createOrder(StepRunner runner) {

@@ -10,17 +10,22 @@ import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.buffer.BufferField;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.DocumentStatus;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MutableColumn;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.column.StoredColumnsFile;
 import com.kavra.search.engine.column.UpdatedKeywords;
+import com.kavra.search.engine.element.ElementTermsFile;
 import com.kavra.search.engine.forward.StoredRows;
 import com.kavra.search.engine.leaf.DocumentKey;
 import com.kavra.search.engine.leaf.LeafContent;
 import com.kavra.search.engine.ordinals.StoredOrdinals;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.cooccurrence.FieldCooccurrences;
+import com.kavra.search.engine.segment.Segment;
 import com.kavra.search.engine.source.SourceRecords;
 import com.kavra.search.engine.vector.FieldVectors;
 import com.kavra.search.model.PartitionId;
@@ -31,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,6 +256,19 @@ public final class LeafView implements Leaf {
     return !narrowedOrdinals.isEmpty() && narrowedOrdinals.contains(field.ordinal())
         ? reader.narrowValues(getLevels().isInNestedLevel(field))
         : reader;
+  }
+
+  @Override
+  public @Nullable ElementStarts findElementStarts(FieldMapping countField) {
+    StoredColumnsFile file = content instanceof Segment segment ? segment.findColumnsFile() : null;
+    return file == null ? null : file.findLevel(countField.ordinal());
+  }
+
+  @Override
+  public @Nullable TermPostings findElementPostings(FieldMapping field, String term) {
+    ElementTermsFile file =
+        content instanceof Segment segment ? segment.findElementTermsFile() : null;
+    return file == null ? null : file.findPostings(field.ordinal(), new BytesRef(term));
   }
 
   @Override

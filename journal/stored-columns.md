@@ -1,0 +1,37 @@
+# Sparse and nested columns in files
+
+A wide listing has 15 of 200 numeric attributes and eight variants. Its columns took 610 bytes of heap, against a goal of 200. Of those, the variants' words took 216 and the attributes 120.
+The first nested search after a restart copied the words into a column by element, numbered the elements, and converted the postings of each term. Those copies took heap too.
+
+## The design
+
+A flush, merge or export first writes `N.values`, which `StoredColumnsWriter` fills from the columns of its inputs. `ColumnMerger` then leaves those columns empty.
+
+| Data | Where it is |
+|---|---|
+| A field that fewer than one in eight documents have | The file: the documents, a directory of them, and the values in the fewest bits |
+| A number or the text lengths of a nested field | The file, by element. A reader by document encodes the words again. |
+| The first element of each document, and the document of each element | The heap, 5.5 bytes for eight variants: starts, and a bitmap with ranks. It is read when the segment opens. |
+| The elements of a term with 256 occurrences and a thousandth of its field's | `N.elements`, converted from the finished postings. A repeated term gets a bitmap in the cache. |
+| Dense fields, also arrays | The heap, as before |
+| An update of a stored value | An override, which the next merge folds into its file |
+
+A single value that was updated keeps its override, because the source needs its literal format. Once a quarter of a column has one, the next merge returns it to the heap, where an entry takes 8 bytes and not 28.
+
+A merge holds no snapshot, so the file may get any version of a document that changes meanwhile, or a value clamped to the bounds of the first pass. `ColumnMerger` compares each updated document with the file, and overrides those that differ.
+A segment of hard links shares its predecessor's columns, so the mapping has a reference count. A widening copies the column to the heap until the next merge.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pack the same values on the heap | Not built. By arithmetic it takes 190 to 230 bytes, and grows with each further attribute. |
+| Map the checkpoint's columns file | Not built. It needs its own linking, verification and disk accounting, which a segment's files have. |
+| Blocks as records with an index on the heap | Not built. A random read takes two or three cache misses, where a line takes one. |
+| Dense arrays in the file too | Built, and removed. They lose their block bounds, and the column limit no longer bounds what a widening or a value index copies. They take 36 bytes of this listing. |
+| A second inverted index for each level | Not built. Its merge takes about 120 bytes of heap a listing, and it repeats the postings of every SKU. |
+
+## Not done
+
+- A facet or sort on a nested keyword, a pattern and a phrase still build their data after a restart. So do the join of a level inside another, and any level that fewer than one in eight documents have.
+- A buffer chunk that a restart flushes for lack of heap gets no file.
