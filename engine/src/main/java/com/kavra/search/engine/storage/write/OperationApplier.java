@@ -16,14 +16,10 @@ import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.DocumentParser;
-import com.kavra.search.model.document.InferenceContext;
-import com.kavra.search.model.document.ParsedDocument;
 import com.kavra.search.model.document.WriteAction;
 import com.kavra.search.model.document.WriteCondition;
 import com.kavra.search.model.document.WriteResult;
 import com.kavra.search.model.mapping.FieldMapping;
-import com.kavra.search.model.mapping.Mapping;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +35,6 @@ final class OperationApplier {
   /** Every shard of a request can return one such document before the coordinator counts any. */
   private static final int MAX_RETURNED_DOCUMENT_BYTES = 2 << 20;
 
-  /** A source record has fewer than 3 tokens for each byte, even if every value is a point. */
-  private static final int MAX_UNCOUNTED_RECORD_BYTES = 100_000;
-
   private final DocumentStore store;
   private final BudgetMeter meter;
   private final PartitionCounters partition;
@@ -50,6 +43,8 @@ final class OperationApplier {
   private final @Nullable CurrentDocument current;
   private final boolean isLive;
   private final long timestampMillis;
+  private final ConditionChecker conditions;
+  private final DocumentReplacer replacer;
 
   private OperationApplier(
       DocumentStore store,
@@ -66,6 +61,8 @@ final class OperationApplier {
     this.write = write;
     this.current = current;
     this.isLive = current != null && current.isLive();
+    this.conditions = new ConditionChecker(operation, current);
+    this.replacer = new DocumentReplacer(store, meter, partition, write, current);
   }
 
   /**
@@ -107,119 +104,21 @@ final class OperationApplier {
     }
   }
 
-  /**
-   * Returns how much JSON applying {@code operation} to {@code current} reads, without reading it.
-   */
-  static long computeSourceBytes(
-      DocumentStore store,
-      WriteOperation operation,
-      @Nullable CurrentDocument current,
-      FeatureVersion version) {
-    boolean isLive = current != null && current.isLive();
-    long returnedBytes =
-        current != null && isLive && operation.action().returnsSource()
-            ? current.getSourceRecordLength()
-            : 0;
-    return returnedBytes
-        + switch (operation.action()) {
-          case WriteAction.Index index -> index.source().length;
-          case WriteAction.Create create -> create.source().length;
-          case WriteAction.Delete _ -> 0;
-          case WriteAction.ScriptedUpdate update -> {
-            if (current == null || !isLive) {
-              yield update.upsert() == null ? 0 : update.upsert().length;
-            }
-            yield ScriptResolver.computeSourceBytes(store, operation, current);
-          }
-          case WriteAction.Update update -> {
-            if (current == null || !isLive) {
-              yield update.upsert() == null ? 0 : update.upsert().length;
-            }
-            ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
-            yield computeSourceBytes(
-                store,
-                current,
-                update,
-                comparison,
-                mayExceedTokenLimit(store, operation, current, version));
-          }
-        };
-  }
-
-  private static long computeSourceBytes(
-      DocumentStore store,
-      CurrentDocument current,
-      WriteAction.Update update,
-      ColumnComparison comparison,
-      boolean mayExceedTokenLimit) {
-    boolean needsNoSource =
-        (comparison == ColumnComparison.DIFFERENT || comparison == ColumnComparison.EQUAL_LITERALS)
-            && !store.mayHaveUnindexedField(current)
-            && !mayExceedTokenLimit;
-    return needsNoSource ? 0 : (long) current.getSourceRecordLength() + update.patch().length;
-  }
-
-  /** An update in place can replace the one token of a point by several. */
-  private static boolean mayExceedTokenLimit(
-      DocumentStore store,
-      WriteOperation operation,
-      CurrentDocument current,
-      FeatureVersion version) {
-    return version.isAtLeast(FeatureVersion.V5)
-        && current.getSourceRecordLength() > MAX_UNCOUNTED_RECORD_BYTES
-        && operation.columnValues().stream()
-            .map(value -> store.getMapping().getFields().get(value.fieldOrdinal()))
-            .anyMatch(field -> field.getHandler().hasStructuredValues());
-  }
-
   private OperationOutcome applyIndex(byte[] source, @Nullable PreparedDocument prepared) {
-    long version = computeNextVersion();
+    long version = conditions.computeNextVersion();
     if (current != null && isLive && tryReplaceInPlace(current, source, version)) {
       meter.addUsedBytes(source.length);
-      return createSuccess(version, current.getSequenceNumber());
+      return replacer.createSuccess(version, current.getSequenceNumber());
     }
     if (prepared != null) {
-      return replaceDocument(prepared, version);
+      return replacer.replaceDocument(prepared, version);
     }
-    try {
-      return store
-          .getPreparer()
-          .getMemory()
-          .callWithMemory(source.length, () -> indexSource(source, version));
-    } catch (KavraException e) {
-      if (e.getType().getHttpStatus() != 400
-          || !write.isScriptResult
-          || current == null
-          || !isLive
-          || !mayHaveRoundedIntegers()) {
-        throw e;
-      }
-      return store
-          .getPreparer()
-          .getMemory()
-          .callWithMemory(
-              (long) source.length + current.getSourceRecordLength(),
-              () -> indexWithRoundedIntegers(current, source, version, e));
-    }
-  }
-
-  /** Throws {@code refusal} if {@code result} keeps none of the {@link RoundedIntegers}. */
-  private OperationOutcome indexWithRoundedIntegers(
-      CurrentDocument document, byte[] result, long version, KavraException refusal) {
-    Mapping mapping = store.getMapping();
-    meter.addUsedBytes(document.getSourceRecordLength());
-    byte[] maskedResult =
-        RoundedIntegers.maskStoredValues(
-            mapping, result, document.readSource(mapping), meter.getBudget().entryVersion());
-    if (maskedResult == null) {
-      throw refusal;
-    }
-    return indexSource(maskedResult, version, result);
+    return replacer.indexNewSource(source, version);
   }
 
   private OperationOutcome applyCreate(byte[] source) {
     if (current != null && isLive) {
-      throw createConflict(
+      throw conditions.createConflict(
           "document already exists (current version [" + current.getVersion() + "])");
     }
     return applyIndex(source, write.document);
@@ -227,7 +126,7 @@ final class OperationApplier {
 
   /** Deleting a missing document leaves a tombstone too, which external versions rely on. */
   private OperationOutcome applyDelete() {
-    long version = computeNextVersion();
+    long version = conditions.computeNextVersion();
     WriteBudget.HeapState heapState = meter.getBudget().heapState();
     if (current == null && heapState.isTombstoneLimitReached()) {
       throw ErrorType.BUSY.createException(
@@ -261,16 +160,16 @@ final class OperationApplier {
         result = resolver.resolveUpsert(requireUpsert(update.upsert()));
       } else {
         // A conflict takes precedence over the script's no-op or error.
-        var _ = computeNextVersion();
+        var _ = conditions.computeNextVersion();
         checkReturnedSize(current.getSourceRecordLength());
         result = resolver.resolveUpdate(current);
       }
     } catch (ScriptResolver.OversizedResultException e) {
       // The checks that precede the one of the size when a result is indexed.
       checkReturnedSize(e.getResultBytes());
-      var _ = computeNextVersion();
-      checkBufferHasRoom();
-      throw createSizeError(e.getResultBytes());
+      var _ = conditions.computeNextVersion();
+      replacer.checkBufferHasRoom();
+      throw replacer.createSizeError(e.getResultBytes());
     }
     if (result == null) {
       return current != null && isLive ? createNoop(current) : NOOP_WITHOUT_DOCUMENT;
@@ -319,18 +218,19 @@ final class OperationApplier {
       checkReturnedSize(upsert.length);
       return applyIndex(upsert, null);
     }
-    long version = computeNextVersion();
+    long version = conditions.computeNextVersion();
     if (update.returnsSource()) {
       checkReturnedSize((long) current.getSourceRecordLength() + update.patch().length);
     }
     ColumnComparison comparison = store.compareColumns(current, operation.columnValues());
     long sourceBytes =
-        computeSourceBytes(
+        SourceCosts.computeSourceBytes(
             store,
             current,
             update,
             comparison,
-            mayExceedTokenLimit(store, operation, current, meter.getBudget().entryVersion()));
+            SourceCosts.mayExceedTokenLimit(
+                store, operation, current, meter.getBudget().entryVersion()));
     return sourceBytes == 0
         ? updateLiveDocument(current, update, comparison, version)
         : store
@@ -354,7 +254,8 @@ final class OperationApplier {
             || !mergePatch(current, update).isChanged())) {
       return createNoop(current);
     }
-    if (mayExceedTokenLimit(store, operation, current, meter.getBudget().entryVersion())) {
+    if (SourceCosts.mayExceedTokenLimit(
+        store, operation, current, meter.getBudget().entryVersion())) {
       checkTokenCount(current, update);
     }
     // An entry without a budget has the effect that it had on the replicas of release 0.1.0.
@@ -363,10 +264,10 @@ final class OperationApplier {
       meter.addUsedBytes(current.getSourceRecordLength());
       if (store.hasUnindexedField(current, meter.getBudget().entryVersion())) {
         try {
-          return indexUpdatedSource(
+          return replacer.indexUpdatedSource(
               update, mergePatch(current, update).json(), version, /* isColumnUpdate= */ true);
         } catch (KavraException e) {
-          if (e.getType() != ErrorType.TOO_LARGE || !mayHaveOldDocuments()) {
+          if (e.getType() != ErrorType.TOO_LARGE || !replacer.mayHaveOldDocuments()) {
             throw e;
           }
         }
@@ -393,10 +294,10 @@ final class OperationApplier {
     meter.addUsedBytes(document.getSourceRecordLength());
     boolean isPlanned = write.isPlannedFor(document);
     if (isPlanned && tryUpdateInPlace(document, write.inPlaceUpdate, version)) {
-      return createSuccess(version, document.getSequenceNumber());
+      return replacer.createSuccess(version, document.getSequenceNumber());
     }
     if (isPlanned && write.document != null) {
-      return replaceDocument(write.document, version);
+      return replacer.replaceDocument(write.document, version);
     }
     StoredSource source = document.openSource(store.getMapping(), VersionedArray.LATEST);
     SourceMerger.Result merged = mergeSource(source.getJson(), update);
@@ -409,8 +310,8 @@ final class OperationApplier {
             && !isEmptyPatch
             && tryUpdateInPlace(
                 document, planUpdate(document, source, merged.json(), merged.prefixEnd()), version)
-        ? createSuccess(version, document.getSequenceNumber())
-        : indexUpdatedSource(update, merged.json(), version, /* isColumnUpdate= */ false);
+        ? replacer.createSuccess(version, document.getSequenceNumber())
+        : replacer.indexUpdatedSource(update, merged.json(), version, /* isColumnUpdate= */ false);
   }
 
   private boolean tryReplaceInPlace(CurrentDocument document, byte[] source, long version) {
@@ -461,80 +362,6 @@ final class OperationApplier {
     return true;
   }
 
-  /**
-   * Like {@link #indexSource}, but a stored value fails no update that an earlier release accepted.
-   * As in a move, such a value stays in the source only.
-   */
-  private OperationOutcome indexUpdatedSource(
-      WriteAction.Update update, byte[] json, long version, boolean isColumnUpdate) {
-    try {
-      return indexSource(json, version);
-    } catch (KavraException e) {
-      if (e.getType().getHttpStatus() != 400
-          || !(mayHaveOldDocuments() || mayHaveRoundedIntegers())
-          || !(isColumnUpdate
-              || Arrays.stream(FeatureVersion.values())
-                  .filter(meter.getBudget().entryVersion()::isAtLeast)
-                  .anyMatch(rules -> isValidSource(json, rules)))) {
-        throw e;
-      }
-    }
-    return write.hasPreviousEpoch
-        ? requireAppendedFields()
-        : indexValidValues(update, json, version);
-  }
-
-  private OperationOutcome indexValidValues(WriteAction.Update update, byte[] json, long version) {
-    WriteBudget budget = meter.getBudget();
-    DocumentIndexer indexer = store.getIndexer();
-    long seqNo = partition.getNextSequenceNumber();
-    try {
-      // Throws if the current rules refuse the patch itself.
-      indexer.indexDocument(operation.id(), parseSource(update.patch(), budget), budget, _ -> {});
-      indexer.indexDocument(
-          operation.id(),
-          DocumentParser.parseStored(store.getMapping(), json, budget.entryVersion()),
-          // Version 2 drops a token that is too long.
-          new WriteBudget(
-              budget.indexingBytes(),
-              budget.documentMemoryBytes(),
-              budget.heapState(),
-              FeatureVersion.V2),
-          prepared -> storeDocument(prepared, version));
-    } catch (KavraException e) {
-      recordRefusal(e, json);
-      throw e;
-    }
-    return createSuccess(version, seqNo);
-  }
-
-  /** A document that is too large was expanded up to its limit. */
-  private void recordRefusal(KavraException refusal, byte[] json) {
-    meter.addUsedBytes(
-        refusal.getType() == ErrorType.TOO_LARGE ? meter.getBudget().indexingBytes() : json.length);
-  }
-
-  /** Returns whether the entry has later rules than the release that created the index. */
-  private boolean mayHaveOldDocuments() {
-    return meter.getBudget().entryVersion().isAtLeast(FeatureVersion.V3)
-        && store.getPreparer().isIndexOfEarlierRelease();
-  }
-
-  /** Before version 5, an inferred float accepted integers that it rounds. */
-  private boolean mayHaveRoundedIntegers() {
-    return RoundedIntegers.canBeRefused(store.getMapping(), meter.getBudget().entryVersion());
-  }
-
-  private boolean isValidSource(byte[] json, FeatureVersion rules) {
-    try {
-      return DocumentParser.parseLogged(store.getMapping(), json, rules)
-          .omittedFieldOrdinals()
-          .isEmpty();
-    } catch (KavraException _) {
-      return false;
-    }
-  }
-
   private SourceMerger.Result mergePatch(CurrentDocument document, WriteAction.Update update) {
     meter.addUsedBytes(document.getSourceRecordLength());
     return mergeSource(document.readSource(store.getMapping()), update);
@@ -559,187 +386,8 @@ final class OperationApplier {
                 field -> field.type().isNumeric() && field.options().getCopyTargets().isEmpty());
   }
 
-  private OperationOutcome indexSource(byte[] json, long version) {
-    return indexSource(json, version, /* unmaskedJson= */ null);
-  }
-
-  /** Validates {@code json}, and indexes it or, if that is present, {@code unmaskedJson}. */
-  private OperationOutcome indexSource(byte[] json, long version, byte @Nullable [] unmaskedJson) {
-    WriteBudget budget = meter.getBudget();
-    checkBufferHasRoom();
-    if (json.length > WriteBudget.MAX_DOCUMENT_BYTES && !budget.isUnlimited()) {
-      throw createSizeError(json.length);
-    }
-
-    long seqNo = partition.getNextSequenceNumber();
-    try {
-      DocumentPreparer preparer = store.getPreparer();
-      if (write.hasPreviousEpoch && preparer.dependsOnAppendedFields(json, budget.entryVersion())) {
-        return requireAppendedFields();
-      }
-      ParsedDocument parsed = parseSource(json, budget);
-      if ((write.isScriptResult || (isLive && operation.action() instanceof WriteAction.Update))
-          && parsed.dynamicUpdate() != null
-          && budget.entryVersion().isAtLeast(FeatureVersion.V3)) {
-        return requireInferredFields(json, budget.entryVersion());
-      }
-      if (unmaskedJson != null) {
-        parsed =
-            DocumentParser.parseStored(store.getMapping(), unmaskedJson, budget.entryVersion());
-      }
-      store
-          .getIndexer()
-          .indexDocument(
-              operation.id(), parsed, budget, prepared -> storeDocument(prepared, version));
-    } catch (KavraException e) {
-      recordRefusal(e, json);
-      throw e;
-    }
-    return createSuccess(version, seqNo);
-  }
-
-  private KavraException createSizeError(long documentBytes) {
-    return ErrorType.TOO_LARGE.createException(
-        "[%s]: a document must be at most %d bytes, but the update would make it %d",
-        operation.id(), WriteBudget.MAX_DOCUMENT_BYTES, documentBytes);
-  }
-
-  private OperationOutcome requireInferredFields(byte[] json, FeatureVersion entryVersion) {
-    try {
-      return requireMapping(
-          InferenceContext.inferStoredFields(store.getMapping(), json, entryVersion));
-    } catch (KavraException e) {
-      if (!write.isScriptResult || !entryVersion.isAtLeast(FeatureVersion.V5)) {
-        throw e;
-      }
-      recordRefusal(e, json);
-      meter.recordUnmappedFields(operation.id(), Mapping.EMPTY.getSize());
-      return new OperationOutcome.InferenceFailed(e);
-    }
-  }
-
-  private OperationOutcome requireAppendedFields() {
-    return requireMapping(
-        store.getMapping().extractChanges(store.getPreparer().getPreviousMapping()));
-  }
-
-  private OperationOutcome requireMapping(Mapping additions) {
-    meter.recordUnmappedFields(operation.id(), additions.getSize());
-    return new OperationOutcome.MappingRequired(additions);
-  }
-
-  /** Release 0.1.0 had no limit on the values of a document, and may have acknowledged this one. */
-  private ParsedDocument parseSource(byte[] json, WriteBudget budget) {
-    if (write.isScriptResult) {
-      ParsedDocument result =
-          ScriptResolver.parseResult(store.getMapping(), json, budget.entryVersion());
-      result.checkNestedCount(write.maxNestedCount);
-      return result;
-    }
-    try {
-      return DocumentParser.parseLogged(store.getMapping(), json, budget.entryVersion());
-    } catch (KavraException e) {
-      if (e.getType() == ErrorType.TOO_LARGE && budget.isUnlimited()) {
-        return DocumentParser.parseStored(store.getMapping(), json, budget.entryVersion());
-      }
-      throw e;
-    }
-  }
-
   private static OperationOutcome createNoop(CurrentDocument document) {
     return new OperationOutcome.Success(
         WriteResult.NOOP, document.getVersion(), document.getSequenceNumber());
-  }
-
-  private OperationOutcome replaceDocument(PreparedDocument document, long version) {
-    checkBufferHasRoom();
-    long seqNo = partition.getNextSequenceNumber();
-    storeDocument(document, version);
-    return createSuccess(version, seqNo);
-  }
-
-  private void storeDocument(PreparedDocument document, long version) {
-    meter.recordStoredDocument(document);
-    RemovedText removedText = write.findRemovedText(current, document);
-    store.remove(current, removedText);
-    store.addDocument(
-        write.key,
-        partition.getPartitionOrdinal(),
-        document,
-        version,
-        partition.takeSequenceNumber(),
-        removedText);
-  }
-
-  private void checkBufferHasRoom() {
-    long columnLimitBytes = meter.getBudget().heapState().reachedColumnLimitBytes();
-    if (columnLimitBytes > 0) {
-      throw ErrorType.BUSY.createException(
-          "[%s]: the mappings and the numeric, date and boolean columns on a node of the shard have reached their limit of %d bytes, which follows from its heap size; delete documents or indices, add nodes, or raise the heap size",
-          operation.id(), columnLimitBytes);
-    }
-    if (meter.getBudget().isBufferFull()) {
-      throw ErrorType.BUSY.createException(
-          "[%s]: the shard's write buffer is full because indexing is behind, and this write cannot be applied in place",
-          operation.id());
-    }
-  }
-
-  private OperationOutcome createSuccess(long version, long seqNo) {
-    return new OperationOutcome.Success(
-        isLive ? WriteResult.UPDATED : WriteResult.CREATED, version, seqNo);
-  }
-
-  /** Returns the version that the write gets, or throws if its condition does not hold. */
-  private long computeNextVersion() {
-    long currentVersion = current == null ? 0 : current.getVersion();
-    switch (operation.condition()) {
-      case WriteCondition.None _ -> {}
-      case WriteCondition.CopiedVersion(long version) -> {
-        return version;
-      }
-      case WriteCondition.InJob _ ->
-          throw new IllegalStateException("the shard must remove the tag of a job");
-      case WriteCondition.IfSeqNo condition -> checkSequenceNumber(condition);
-      case WriteCondition.ExternalVersion(long version, boolean allowEqual) -> {
-        if (version < 0) {
-          throw ErrorType.VALIDATION.createException(
-              "version must not be negative, got %d", version);
-        }
-        if (current != null
-            && (allowEqual ? version < currentVersion : version <= currentVersion)) {
-          throw createConflict(
-              "current version [%d] is higher %s the one provided [%d]"
-                  .formatted(currentVersion, allowEqual ? "than" : "or equal to", version));
-        }
-        return version;
-      }
-    }
-    if (currentVersion == Long.MAX_VALUE) {
-      throw createConflict("current version [" + currentVersion + "] cannot be incremented");
-    }
-    return currentVersion + 1;
-  }
-
-  private void checkSequenceNumber(WriteCondition.IfSeqNo condition) {
-    if (current != null
-        && isLive
-        && current.getSequenceNumber() == condition.seqNo()
-        && condition.primaryTerm() == WriteCondition.PRIMARY_TERM) {
-      return;
-    }
-    String found =
-        current != null && isLive
-            ? "current document has seqNo [%d] and primary term [%d]"
-                .formatted(current.getSequenceNumber(), WriteCondition.PRIMARY_TERM)
-            : "but no document was found";
-    throw createConflict(
-        "required seqNo [%d], primary term [%d]. %s"
-            .formatted(condition.seqNo(), condition.primaryTerm(), found));
-  }
-
-  private KavraException createConflict(String cause) {
-    return ErrorType.VERSION_CONFLICT.createException(
-        "[%s]: version conflict, %s", operation.id(), cause);
   }
 }

@@ -94,7 +94,7 @@ public final class PreparedWriteSequence implements WriteSequence {
     CurrentDocument current = findCurrent(write, ordinal -> ordinal == partition.toOrdinal());
     return meter.tryAdmit(
         write.operation.id(),
-        OperationApplier.computeSourceBytes(
+        SourceCosts.computeSourceBytes(
             store, write.operation, current, meter.getBudget().entryVersion()));
   }
 
