@@ -30,6 +30,7 @@ A second table of text was stored as rows of the first unless it repeated most n
 
 A tester then showed that these rules lost rows of their own. The product `3,Total,17` was skipped because 3 is 1 + 2, so totals are now skipped only at the end, without an id, and if every number is a sum; other cases stop the import.
 The header `#sku,title,color` was taken for a comment above a product that had a cell like a name, so the line with mostly known names wins, and otherwise the importer asks.
-A first row such as `Desk,unknown` above numbers still cannot be told from a header such as `Navn,Pris`, unless it has a phrase like those of the rows.
+A first row such as `Desk,unknown` above numbers cannot be told from a header such as `Navn,Pris`, and was lost with exit status 0. Both now need `--header-line`.
+Without a known name, a header takes two different words above numbers or codes, and `n/a` or `unknown` is not one. A first row with two such unusual words is still misread.
 
 **Test.** `ImportAmbiguityTest` and `ImportDamagedFileTest`.

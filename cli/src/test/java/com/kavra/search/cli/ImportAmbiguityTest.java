@@ -58,8 +58,8 @@ final class ImportAmbiguityTest extends ImportTestCase {
   @ValueSource(
       strings = {
         "Product Name,Maker\noak desk,Acme\npine shelf,Birk\n",
-        "Varenr,Navn\nA1,oak desk\nA2,pine shelf\n",
-        "Navn,Pris\noak desk,120\npine shelf,35\n",
+        "Varenr,Navn,Pris\nA1,oak desk,120\nA2,pine shelf,35\n",
+        "Navn,Price\noak desk,120\npine shelf,35\n",
         "#,title\n1,oak desk\n2,pine shelf\n",
         "#sku,title,color\nA-1,Name,white\nB-2,Shirt,blue\n",
         "#title,price\nDesk,n/a\nLamp,25\n",
@@ -97,6 +97,10 @@ final class ImportAmbiguityTest extends ImportTestCase {
     return Stream.of(
         Arguments.of("oak desk,Acme\npine shelf,Birk\nlamp,Lux\n", "", missingHeader),
         Arguments.of("oak desk\npine shelf\n", "", missingHeader),
+        Arguments.of("Desk,unknown\nLamp,25\nVase,7\n", "", "a word in place of a number"),
+        Arguments.of("Navn,Pris\noak desk,120\npine shelf,35\n", "", missingHeader),
+        Arguments.of("Bord,ukendt,ukendt\nLampe,25,2\nVase,7,1\n", "", missingHeader),
+        Arguments.of("Desk,Negotiable,n/a\nLamp,25,2\nVase,7,1\n", "", missingHeader),
         Arguments.of("A1,Sofa,2019\nA2,Desk,650\n", "", missingHeader),
         Arguments.of("A1,Sofa,on request\nA2,Desk,650\n", "", missingHeader),
         Arguments.of("Sofa,red,red\nDesk,oak,red\n", "", missingHeader),

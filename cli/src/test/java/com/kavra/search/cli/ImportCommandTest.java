@@ -142,10 +142,10 @@ final class ImportCommandTest extends ImportTestCase {
     return Stream.of(
         Arguments.of(
             "a.tsv",
-            "n\tv\n1\t\"Luna lamp\n2\tDesk\n3\t27\"\n",
+            "n\tname\n1\t\"Luna lamp\n2\tDesk\n3\t27\"\n",
             "--no-quotes",
-            "{\"n\":2,\"v\":\"Desk\"}"),
-        Arguments.of("a.tsv", "n\tv\n1\t\"a\tb\"\n", "--quotes", "{\"n\":1,\"v\":\"a\\tb\"}"),
+            "{\"n\":2,\"name\":\"Desk\"}"),
+        Arguments.of("a.tsv", "n\tname\n1\t\"a\tb\"\n", "--quotes", "{\"n\":1,\"name\":\"a\\tb\"}"),
         Arguments.of(
             "a.csv",
             "n,sizes\n1,\"38,40\"\n",

@@ -116,7 +116,7 @@ final class ImportDamagedFileTest extends ImportTestCase {
         Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5,\n2,27\",7,\n", "--quotes"),
         Arguments.of("a.csv", "n,v,w\n1,\"Luna lamp,5\n\n2,Desk, oak,6\n3,27\",7\n", "--quotes"),
         Arguments.of("a.csv", "id,v\n1,\"1,2\n3,4\"\n", "--quotes"),
-        Arguments.of("a.csv", "n,v,w\n1,Lamp,\"\n2,Desk,\"\n", "--quotes"),
+        Arguments.of("a.csv", "n,name,w\n1,Lamp,\"\n2,Desk,\"\n", "--quotes"),
         Arguments.of("a.csv", "n,sizes\n1,\"104,110,116\"\n2,134\n", "line 2: [104,110,116]"),
         Arguments.of("a.csv", "n,weight\n1,1.250\n2,\"2,5\"\n3,12.5\n", "line 4: [12.5]"),
         Arguments.of("a.csv", "title\nRed shoes\n\nLamp; brass\nDesk; oak\n", "--header-line"),

@@ -37,6 +37,9 @@ final class ColumnNames {
                   artikelnummer beschreibung bezeichnung titel nom titre descripción nombre título \
                   descrizione nome titolo"""));
 
+  private static final Set<String> PLACEHOLDERS =
+      Set.of("-", "?", "free", "n/a", "na", "nan", "none", "null", "tba", "tbd", "unknown");
+
   private static final Splitter WORD_SPLITTER =
       Splitter.onPattern("[ _.#-]+|(?<=\\p{Ll})(?=\\p{Lu})").omitEmptyStrings();
 
@@ -51,6 +54,11 @@ final class ColumnNames {
   /** Returns whether {@code cell} is a common name that identifies a header without a second. */
   static boolean isDistinctiveName(String cell) {
     return isCommonName(cell) && splitWords(cell).stream().anyMatch(DISTINCTIVE_WORDS::contains);
+  }
+
+  /** Returns whether {@code cell} usually stands for a missing value, and so names no column. */
+  static boolean isPlaceholder(String cell) {
+    return PLACEHOLDERS.contains(cell.toLowerCase(Locale.ROOT));
   }
 
   private static List<String> splitWords(String cell) {

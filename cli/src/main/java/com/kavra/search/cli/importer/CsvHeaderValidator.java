@@ -1,9 +1,13 @@
 package com.kavra.search.cli.importer;
 
+import static java.util.function.Predicate.not;
+
 import com.kavra.search.cli.error.CommandException;
 import com.kavra.search.cli.importer.CsvDialect.Line;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -49,10 +53,20 @@ final class CsvHeaderValidator {
 
   /** Returns whether {@code line} has known column names, or differs in kind from its columns. */
   boolean hasHeaderEvidence(Line line) {
+    return hasHeaderEvidence(line, /* acceptsPlaceholders= */ true);
+  }
+
+  /**
+   * Implements {@link #hasHeaderEvidence(Line)}.
+   *
+   * @param acceptsPlaceholders whether the contrast counts if a row could have it too, because all
+   *     of it is one word, like {@code unknown}, or words that usually stand for a missing value
+   */
+  private boolean hasHeaderEvidence(Line line, boolean acceptsPlaceholders) {
     if (options.idField() != null) {
       return line.cells().contains(options.idField());
     }
-    boolean hasContrast = false;
+    Set<String> contrastingNames = new HashSet<>();
     boolean hasRowValue = false;
     int textCellCount = 0;
     int commonNameCount = 0;
@@ -76,8 +90,14 @@ final class CsvHeaderValidator {
           kinds.contains(nameKind) && (nameKind != ValueKind.TEXT || resemblesValues(name, values));
       long contrastCount =
           kinds.stream().filter(kind -> kind != ValueKind.TEXT && kind != nameKind).count();
-      hasContrast |= 2 * contrastCount > kinds.size();
+      if (2 * contrastCount > kinds.size()) {
+        contrastingNames.add(name);
+      }
     }
+    boolean hasContrast =
+        acceptsPlaceholders || commonNameCount > 0
+            ? !contrastingNames.isEmpty()
+            : contrastingNames.stream().filter(not(ColumnNames::isPlaceholder)).count() > 1;
     return commonNameCount >= Math.clamp(textCellCount, 1, 2)
         || (hasContrast && (commonNameCount > 0 || !hasRowValue));
   }
@@ -214,6 +234,12 @@ final class CsvHeaderValidator {
       throw createRowException(
           header,
           header.formatCells() + " is the header or the first row, since it resembles the rows");
+    }
+    if (!hasHeaderEvidence(header, /* acceptsPlaceholders= */ false)) {
+      throw createRowException(
+          header,
+          header.formatCells()
+              + " is the header, or the first row with a word in place of a number or code");
     }
   }
 
