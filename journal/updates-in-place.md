@@ -27,6 +27,9 @@ the record or the postings. The limits below then depend on the log alone, and n
 
 A whole document that equals the stored one is in place too. The empty patch of `_update_by_query` is not, since its purpose is to index again.
 
+Unchanged members are not validated again. Up to version 5 a patch of a price skipped them too, while any other patch got 400 for a stored fraction after `coerce: false`.
+Parsing them would make the cost follow the document's size, and would refuse a stock update for a value that the index already holds and that stays searchable either way.
+
 ## Keywords
 
 | Option | Result |

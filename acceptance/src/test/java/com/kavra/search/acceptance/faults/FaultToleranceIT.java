@@ -8,6 +8,7 @@ import com.kavra.search.acceptance.faults.inject.FaultKind;
 import com.kavra.search.acceptance.faults.inject.MinorityCut;
 import com.kavra.search.acceptance.faults.inject.ProxiedCluster;
 import com.kavra.search.acceptance.faults.workload.ListingVectors;
+import com.kavra.search.acceptance.faults.workload.RecordedWorkload;
 import com.kavra.search.acceptance.faults.workload.VoterLimit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,12 +44,22 @@ final class FaultToleranceIT {
   @Test
   @Tag("long")
   void keepsEveryPromiseWithVectors() throws IOException {
+    runFaultsOnIndex(ListingVectors.INDEX_PREFIX);
+  }
+
+  @Test
+  @Tag("long")
+  void keepsEveryPromiseWithScriptLoops() throws IOException {
+    runFaultsOnIndex(RecordedWorkload.SCRIPTED_INDEX_PREFIX);
+  }
+
+  private void runFaultsOnIndex(String indexPrefix) throws IOException {
     long seed = getLongRunSeed();
     try (var cluster = new ProxiedCluster(directory, 4, 0, List.of())) {
       cluster.start();
       var injector = new FaultInjector(cluster, new SplittableRandom(seed), CheckedRound::logEvent);
       CheckedRound.runOnIndex(
-          ListingVectors.INDEX_PREFIX + seed,
+          indexPrefix + seed,
           cluster.getClients(),
           seed,
           directory,

@@ -226,15 +226,16 @@ class PlacementTest {
         .containsExactly(false, false, false, true, true, true);
   }
 
-  @Test
-  void nodesOfOneHostShareItsMoveLimit() {
+  /** Each of four shards gives half of its 64 partitions, and below version 6 in batches of 24. */
+  @ParameterizedTest
+  @CsvSource({"V5, 24", "V6, 32"})
+  void nodesOfOneHostShareItsMoveLimit(FeatureVersion version, int batchSize) {
+    model.apply(List.of(new MapChange.SetFeatureVersion(version, version)));
     model.addNodes(12, 1);
     model.createIndex("{}", 1);
     model.addNodes(12, 1);
     model.runStep();
 
-    // Each of the four shards gives half of its 64 partitions in one batch.
-    int batchSize = 32;
     assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 100))).hasSize(4 * batchSize);
     assertThat(model.planMoveStarts(new MoveScheduler.Limits(4, 3))).hasSize(3 * batchSize);
   }

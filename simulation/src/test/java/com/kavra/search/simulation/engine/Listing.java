@@ -2,6 +2,8 @@ package com.kavra.search.simulation.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.kavra.search.engine.source.SourceMerger;
+
 /**
  * The documents of the simulation. Every write carries a value that no other write has, so a value
  * that is read names the write that stored it.
@@ -19,6 +21,13 @@ public final class Listing {
   public static byte[] createSource(long value, String extraField) {
     String prefix = extraField == null ? "{" : "{\"" + extraField + "\":1,";
     return (prefix + VALUE_KEY + value + "}").getBytes(UTF_8);
+  }
+
+  /** Merges {@code patch} into a listing with variants. It replaces any other, of one value. */
+  static byte[] applyPatch(byte[] source, byte[] patch) {
+    return new String(source, UTF_8).contains("\"variants\":")
+        ? SourceMerger.merge(source, patch).json()
+        : patch;
   }
 
   public static long readValue(byte[] source) {

@@ -191,7 +191,8 @@ public final class MemoryEngine implements ShardEngine {
         switch (operation.action()) {
           case WriteAction.Index index -> index.source();
           case WriteAction.Create create -> create.source();
-          case WriteAction.Update update -> isLive ? update.patch() : update.upsert();
+          case WriteAction.Update update ->
+              isLive ? Listing.applyPatch(previous.source(), update.patch()) : update.upsert();
           case WriteAction.ScriptedUpdate update -> executeScript(update, previous);
           case WriteAction.Delete _ -> null;
         };

@@ -67,6 +67,7 @@ public final class MemorySearcher implements SnapshotSearcher {
     return createTask(
         () -> {
           SearchRequest request = search.getRequest();
+          MemoryVectors.checkNeighbors(request.query(), snapshot, scope.partitions());
           List<RankedHit> hits = new ArrayList<>();
           List<DocumentState> allDocuments = getLiveDocuments(snapshot, _ -> true);
           for (DocumentState document : getLiveDocuments(snapshot, scope.partitions())) {

@@ -3,12 +3,14 @@ package com.kavra.search.simulation.engine;
 import com.google.common.collect.Range;
 import com.google.common.primitives.Floats;
 import com.kavra.search.engine.DocumentState;
+import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.neighbor.NeighborQuery;
 import com.kavra.search.engine.search.neighbor.VectorSample;
 import com.kavra.search.engine.vector.CellRanking;
 import com.kavra.search.engine.vector.DecodedRow;
 import com.kavra.search.engine.vector.RowFormat;
 import com.kavra.search.model.DocumentIds;
+import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.vector.Neighbor;
@@ -91,6 +93,25 @@ public final class MemoryVectors {
   static boolean matches(SearchQuery query, DocumentState document) {
     return !(query instanceof SearchQuery.Neighbors resolved)
         || resolved.neighbors().stream().anyMatch(neighbor -> neighbor.id().equals(document.id()));
+  }
+
+  /** Throws like a real engine if a selected neighbor in {@code partitions} is no longer live. */
+  static void checkNeighbors(
+      SearchQuery query, EngineSnapshot snapshot, Predicate<PartitionId> partitions) {
+    if (!(query instanceof SearchQuery.Neighbors resolved)) {
+      return;
+    }
+    MemorySnapshot memory = (MemorySnapshot) snapshot;
+    for (Neighbor neighbor : resolved.neighbors()) {
+      PartitionId partition = PartitionId.fromOrdinal(neighbor.partitionOrdinal());
+      if (partitions.test(partition)
+          && memory.getPartitions().stream().anyMatch(held -> held.id().equals(partition))
+          && memory.getLiveDocuments(partition::equals).stream()
+              .noneMatch(document -> document.id().equals(neighbor.id()))) {
+        throw ErrorType.VERSION_CONFLICT.createException(
+            "neighbor [%s] was deleted", neighbor.id());
+      }
+    }
   }
 
   private static byte[] encodeRow(DocumentState document) {

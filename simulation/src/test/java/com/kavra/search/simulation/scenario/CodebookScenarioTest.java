@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.PartitionId;
+import com.kavra.search.model.ShardId;
+import com.kavra.search.model.cluster.IndexRouting;
 import com.kavra.search.model.cluster.StoredPipeline;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.document.WriteOutcome;
@@ -21,11 +24,15 @@ import com.kavra.search.simulation.engine.MemoryVectors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +161,73 @@ final class CodebookScenarioTest {
             request -> assertThat(request.exceptionNow()).hasMessageContaining("feature version"));
   }
 
+  /** Each deletion precedes a query, whose neighbors include the deleted document. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void searchFailsOnlyIfFourAttemptsLoseANeighbor(int deletionCount) {
+    startScenario(1);
+    addDocuments(40);
+    scenario.cluster.waitUntilSettled();
+    List<String> nearestIds =
+        scenario.simulator.waitFor(searchNeighbors(scenario.cluster.getNodes().getFirst(), 2 * K));
+    IndexRouting routing = scenario.getRouting();
+    Map.Entry<ShardId, List<String>> remote =
+        Collections.max(
+            nearestIds.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        id ->
+                            routing.findShard(
+                                new PartitionId(0, scenario.cluster.getIndex().computeSlot(id)))))
+                .entrySet(),
+            Comparator.comparing(entry -> entry.getValue().size()));
+    List<String> remoteIds = remote.getValue().subList(0, deletionCount);
+    SimulatedNode coordinator =
+        scenario.cluster.getNodes().stream()
+            .filter(node -> node.findReplica(remote.getKey()) == null)
+            .findFirst()
+            .orElseThrow();
+
+    SimulatedNetwork.Hold hold = holdQueries();
+    CompletableFuture<List<String>> search = searchNeighbors(coordinator, 2 * K);
+    for (String id : remoteIds) {
+      scenario.waitUntilHeld(hold);
+      scenario.awaitSuccess(scenario.workload.deleteDocument(coordinator, id));
+      hold.release();
+      hold = holdQueries();
+    }
+    hold.release();
+    scenario.simulator.waitUntil(search::isDone);
+
+    if (deletionCount == 3) {
+      assertThat(search.resultNow()).hasSize(2 * K).doesNotContainAnyElementsOf(remoteIds);
+    } else {
+      KavraException error = KavraException.from(search.exceptionNow());
+      assertThat(error.getType().getHttpStatus()).isEqualTo(503);
+      assertThat(error).hasMessageContaining("changed a neighbor of the [knn] query in each of 4");
+    }
+  }
+
+  private SimulatedNetwork.Hold holdQueries() {
+    return scenario
+        .cluster
+        .getNetwork()
+        .holdMessages(
+            message ->
+                Set.of("search.query", "search.prepared_query", "search.frame")
+                    .contains(message.typeName()));
+  }
+
+  private static CompletableFuture<List<String>> searchNeighbors(SimulatedNode node, int count) {
+    String json =
+        "{\"query\":{\"knn\":{\"vector\":{\"k\":%d,\"vector\":%s}}}}"
+            .formatted(count, Arrays.toString(MemoryVectors.createVector(-1)));
+    return node.getClusterNode()
+        .getSearchService()
+        .search(SimulatedCluster.INDEX_NAME, ParsedSearch.parse(json.getBytes(UTF_8)))
+        .thenApply(response -> Lists.transform(response.hits(), hit -> hit.document().id()));
+  }
+
   private void startScenario(long seed) {
     scenario = new Scenario(seed);
     String mapping =
@@ -186,17 +260,9 @@ final class CodebookScenarioTest {
 
   private List<String> assertEveryNodeFindsTheSameNeighbors() {
     scenario.cluster.waitUntilSettled();
-    String json =
-        "{\"query\":{\"knn\":{\"vector\":{\"k\":%d,\"vector\":%s}}}}"
-            .formatted(K, Arrays.toString(MemoryVectors.createVector(-1)));
     Set<List<String>> answers = new HashSet<>();
     for (SimulatedNode node : scenario.cluster.getNodes()) {
-      SearchResponse response =
-          scenario.simulator.waitFor(
-              node.getClusterNode()
-                  .getSearchService()
-                  .search(SimulatedCluster.INDEX_NAME, ParsedSearch.parse(json.getBytes(UTF_8))));
-      answers.add(response.hits().stream().map(hit -> hit.document().id()).toList());
+      answers.add(List.copyOf(scenario.simulator.waitFor(searchNeighbors(node, K))));
     }
     assertThat(answers).hasSize(1).allMatch(ids -> ids.size() == K);
     return Iterables.getOnlyElement(answers);

@@ -1,9 +1,12 @@
 package com.kavra.search.acceptance.faults.workload;
 
+import static java.util.stream.Collectors.joining;
+
 import com.kavra.search.acceptance.faults.history.Command;
 import com.kavra.search.acceptance.faults.history.Filter;
 import com.kavra.search.acceptance.faults.history.Listing;
 import com.kavra.search.model.codec.Json;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -18,7 +21,26 @@ final class ListingJson {
         "sale_price": {"type": "long"}, "warehouses": {"type": "integer"}, "priced_at": {"type": "date"},
         "offers": {"type": "nested", "properties": {"sku": {"type": "keyword"}, "stock": {"type": "integer"}}}}}""";
 
+  private static final String NUMBERS_SCRIPT =
+      """
+      for (offer in ctx._source.offers) { \
+      if (offer.sku == params.offers[0].sku) { offer.stock = params.offers[0].stock } \
+      else { offer.stock = params.offers[1].stock } } \
+      """
+          + Stream.of(
+                  "write_id", "price", "stock", "status", "sale_price", "priced_at", "warehouses")
+              .map("ctx._source.%1$s = params.%1$s;"::formatted)
+              .collect(joining(" "));
+
   private ListingJson() {}
+
+  /** Returns an update of the numbers as a script, which finds each offer by its SKU. */
+  static String formatScriptBody(Command command) {
+    return "{\"script\":{\"source\":\"%s\",\"params\":%s}}"
+        .formatted(
+            NUMBERS_SCRIPT,
+            formatRecordedFields(command.applyTo(Listing.UNKNOWN), /* hasVector= */ false));
+  }
 
   /** Returns the request body of a command that is not a delete. */
   static String formatBody(Command command, boolean hasVector) {

@@ -29,6 +29,9 @@ import tools.jackson.databind.node.ObjectNode;
  * writes, and a paused one blocks only its own clients. One thread calls the public methods.
  */
 public final class RecordedWorkload {
+  /** In an index with this prefix, most updates of numbers are scripts with a loop. */
+  public static final String SCRIPTED_INDEX_PREFIX = "scripts-";
+
   private static final int CLIENT_PAIRS_PER_NODE = 2;
   private static final int MAX_BULK_SIZE = 24;
 

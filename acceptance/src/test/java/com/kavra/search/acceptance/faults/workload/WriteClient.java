@@ -115,6 +115,11 @@ record WriteClient(int nodeIndex, RestClient client, String indexName, HistoryRe
   }
 
   private String formatBody(Command command) {
+    if (indexName.startsWith(RecordedWorkload.SCRIPTED_INDEX_PREFIX)
+        && command.kind() == Command.Kind.UPDATE_NUMBERS
+        && command.id() % 3 != 0) {
+      return ListingJson.formatScriptBody(command);
+    }
     return ListingJson.formatBody(command, ListingVectors.isUsedBy(indexName));
   }
 }
