@@ -30,7 +30,7 @@ final class MedianEstimator {
         Math.max(nanos, currentNanos) > OUTLIER_FACTOR * Math.min(nanos, currentNanos);
     long stepNanos =
         Long.signum(nanos - currentNanos)
-            * (isOutlier ? OUTLIER_FACTOR : 1)
+            * (isOutlier ? OUTLIER_FACTOR : 1L)
             * (currentNanos / STEP_DIVISOR);
     medianNanos = Math.clamp(currentNanos + stepNanos, MIN_NANOS, MAX_NANOS);
   }

@@ -368,11 +368,14 @@ public final class CheckpointScheduler {
     return offer;
   }
 
+  /** Renews the voters' leases only while a peer renews its own, so that all end together. */
   private void requestLogLeases() {
-    leases.values().stream()
-        .mapToLong(Lease::neededIndex)
-        .min()
-        .ifPresent(logLeases::requestLeases);
+    long minExpiryNanos =
+        context.getMonotonicNanos() + LEASE_NANOS - 2 * GroupContext.TICK_INTERVAL.toNanos();
+    if (leases.values().stream().anyMatch(lease -> lease.expiryNanos - minExpiryNanos > 0)) {
+      logLeases.requestLeases(
+          leases.values().stream().mapToLong(Lease::neededIndex).min().orElseThrow());
+    }
   }
 
   private void releaseLease(NodeId peer) {
