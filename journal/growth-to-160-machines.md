@@ -35,3 +35,8 @@ One run of b53369e6 on machines of 4 cores, with 60M listings and 100,000 update
 **The floor of the latency is the machines' stolen time, not the load.** On the idle machines, with a tick of 60 ms, one bare reply had a p50 / p99 of 3.8 / 17 ms, and a round of 53 replies 15 / 56 ms.
 A tenth of the machines lost over 0.6 of their 4 cores, and the worst 2.7. So each serial round costs about 16 ms, and a search must avoid both further rounds and those machines.
 The three slowest of them were the slowest shard of a quarter of the typical searches, although their shards had healthy copies.
+
+## Prediction
+
+Written before the large run. As one of 13 shards, a sub-request takes about 230 µs in all, so 37,500 searches a second take 112 of 320 cores, and their updates and the tunnel 60 more.
+The copies take about 4 minutes. 150,000 searches then take 450 of 1,280 cores, their updates on 12 copies 110, and the tunnel 170. The p99 will be 80 to 120 ms, because of stolen time.
