@@ -17,6 +17,7 @@ import com.kavra.search.cluster.search.pointintime.PointInTimeService;
 import com.kavra.search.cluster.search.query.QueryMetrics;
 import com.kavra.search.cluster.search.query.QueryService;
 import com.kavra.search.cluster.search.query.SearchReplay;
+import com.kavra.search.cluster.search.serving.JitterMeter;
 import com.kavra.search.cluster.search.serving.ReadServer;
 import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.cluster.shard.ReadableReplica;
@@ -103,6 +104,10 @@ public final class SearchService implements SearchCoordinator {
   /** See {@link ReadServer#setServingShare}. */
   void setServingShare(double share) {
     server.setServingShare(share);
+  }
+
+  public JitterMeter getJitterMeter() {
+    return server.getJitterMeter();
   }
 
   public PointInTimeService getPointsInTime() {

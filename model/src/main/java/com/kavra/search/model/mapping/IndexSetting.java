@@ -17,7 +17,7 @@ public enum IndexSetting {
   MAX_RESULT_WINDOW("max_result_window", 10_000, 1, Integer.MAX_VALUE, true),
   SEARCH_COORDINATOR_COUNT("search.coordinator_count", 0, 0, 10_000, true),
   SEARCH_FRAME_INTERVAL_MILLIS("search.frame_interval_millis", 0, 0, 100, true),
-  SEARCH_MAX_PREFETCH_MB_PER_SECOND("search.max_prefetch_mb_per_second", 64, 0, 1_000_000, true),
+  SEARCH_MAX_PREFETCH_MB_PER_SECOND("search.max_prefetch_mb_per_second", 112, 0, 1_000_000, true),
   KNN_TRAINING_THRESHOLD("knn.training_threshold", 10_000, 100, Integer.MAX_VALUE, true),
   NESTED_OBJECTS_LIMIT("mapping.nested_objects.limit", 10_000, 0, Integer.MAX_VALUE, true),
   TOTAL_FIELDS_LIMIT("mapping.total_fields.limit", 1000, 0, 50_000, true);

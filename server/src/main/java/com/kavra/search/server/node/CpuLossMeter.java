@@ -44,6 +44,9 @@ final class CpuLossMeter {
     void reportTo(ClusterNode node) {
       SlowNodeDetector detector = node.getSlowNodeDetector();
       node.getCapacityMeter().recordSample(capacity);
+      node.getSearchService()
+          .getJitterMeter()
+          .recordCpuSample(capacity.requestedShare(), capacity.receivedShare());
       detector.recordCpuUse(usedCores, availableCores);
       detector.recordCpuLoss(lostShare);
     }

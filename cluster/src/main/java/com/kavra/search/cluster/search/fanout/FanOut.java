@@ -47,6 +47,9 @@ final class FanOut<Q, R> {
    */
   private static final int MAX_EXPENSIVE_REQUESTS_PER_HOST = 2;
 
+  /** Early hedges are timed from the moment when one request in this many is still in flight. */
+  private static final int TRAILING_DIVISOR = 4;
+
   private final ReadDispatcher dispatcher;
   private final ReadScope scope;
   private final ReadPlan plan;
@@ -73,6 +76,7 @@ final class FanOut<Q, R> {
 
   private @Nullable TrialRun trial;
   private boolean hasStarted;
+  private boolean hasScheduledHedges;
 
   private @Nullable Backoff backoff;
 
@@ -342,10 +346,39 @@ final class FanOut<Q, R> {
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
     }
+    if (pendingSetsByRequest.size() == plan.routes().size() / TRAILING_DIVISOR && isWide()) {
+      scheduleEarlyHedges(request.getStartNanos());
+    }
     // The usual reply only settles its own pending sets, which gives the others nothing to do.
     if (pendingSetsByRequest.isEmpty() || isDisturbed || scope.isExpensive()) {
       advance();
     }
+  }
+
+  /** Hedges the requests that are still in flight a little after most others were answered. */
+  private void scheduleEarlyHedges(long startNanos) {
+    if (hasScheduledHedges || scope.isExpensive()) {
+      return;
+    }
+    hasScheduledHedges = true;
+    StragglerDetector detector = dispatcher.getWatchdog().getStragglerDetector();
+    long delayNanos = detector.computeHedgeDelayNanos(dispatcher.getNowNanos() - startNanos);
+    if (delayNanos < 0
+        || !dispatcher.getSelector().hasSpareTime()
+        || dispatcher.getCredit(plan.index().id()).isLimited(dispatcher.getNowNanos())) {
+      return;
+    }
+    dispatcher.schedule(
+        Duration.ofNanos(delayNanos),
+        () ->
+            scope.execute(
+                () -> {
+                  if (!result.isDone()) {
+                    List.copyOf(pendingSetsByRequest.keySet()).stream()
+                        .filter(request -> request.getStartNanos() - startNanos < delayNanos)
+                        .forEach(detector::hedgeEarly);
+                  }
+                }));
   }
 
   /** Returns the requests that the response has made useless. */

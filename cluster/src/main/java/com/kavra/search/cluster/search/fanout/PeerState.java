@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -145,6 +146,7 @@ final class PeerState {
     long delayNanos = response.queueDelayNanos();
     if (load != null) {
       workerLoad = load;
+      weight.recordJitter(response.isAnswered() ? response.jitterPercent() : 0);
     } else if (response.body() != null) {
       long waitNanos = Math.min(delayNanos, response.timing().queueNanos());
       workerLoad =
@@ -178,6 +180,10 @@ final class PeerState {
   boolean isOverloaded(long nowNanos) {
     // The flag is needed because the caller may have read the clock before the last report.
     return reportedOverloaded && nowNanos - overloadExpiryNanos < 0;
+  }
+
+  WorkerLoad getLastWorkerLoad() {
+    return Objects.requireNonNullElse(workerLoad, WorkerLoad.IDLE);
   }
 
   /** Returns null unless the node has reported its load since {@code sinceNanos}. */

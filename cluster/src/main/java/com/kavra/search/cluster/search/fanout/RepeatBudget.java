@@ -23,6 +23,10 @@ final class RepeatBudget {
     }
   }
 
+  double getUnspentShare() {
+    return (double) tokenCount.get() / MAX_TOKEN_COUNT;
+  }
+
   boolean isMostlyUnspent() {
     return tokenCount.get() > MAX_TOKEN_COUNT / 2;
   }

@@ -10,6 +10,7 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.cluster.ShardInfo;
 import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import com.kavra.search.transport.Transport;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
@@ -82,6 +83,15 @@ final class ReplicaSelector {
   /** The queue of a stalled node must not round its weight to 0, which means out of service. */
   private static final long MAX_WEIGHED_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** Preferences have no effect from this load of the preferred replica on. */
+  private static final double MAX_SPARE_BUSY_PERCENT = 80;
+
+  /** They have their full effect up to a load that is this much lower. */
+  private static final double PREFERENCE_FADE_PERCENT = 45;
+
+  /** From this mean load on, no work is added or moved only to shorten the latency. */
+  private static final double MAX_SPARE_MEAN_BUSY_PERCENT = 65;
+
   private static final int DEFAULT_COPY_COUNT = 3;
   private static final int MEAN_SAMPLE_COUNT = 256;
   private static final Duration RECOVERY_PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -102,6 +112,9 @@ final class ReplicaSelector {
 
   /** Likewise for the queue delays that they report. */
   private volatile long meanQueueDelayNanos;
+
+  /** Likewise for the load of their workers. */
+  private volatile double meanBusyPercent;
 
   ReplicaSelector(
       Transport transport,
@@ -191,6 +204,12 @@ final class ReplicaSelector {
     return peer != null ? peer : peers.computeIfAbsent(nodeId, id -> new PeerState(id, nowNanos));
   }
 
+  /** Returns whether the replicas have time for work that may be wasted. */
+  boolean hasSpareTime() {
+    return meanQueueDelayNanos < IGNORED_DELAY_NANOS
+        && meanBusyPercent < MAX_SPARE_MEAN_BUSY_PERCENT;
+  }
+
   boolean isLocal(PeerState peer) {
     return peer.getNodeId().equals(transport.getLocalNodeId());
   }
@@ -205,6 +224,9 @@ final class ReplicaSelector {
    * Records how long a sub-request and its reply took outside {@code peer}, and the queue there.
    */
   void recordDelays(PeerState peer, long transitNanos, long queueDelayNanos, long nowNanos) {
+    double busyPercent = meanBusyPercent;
+    meanBusyPercent =
+        busyPercent + (peer.getLastWorkerLoad().busyPercent() - busyPercent) / MEAN_SAMPLE_COUNT;
     long meanDelayNanos = meanQueueDelayNanos;
     meanQueueDelayNanos =
         meanDelayNanos
@@ -222,7 +244,8 @@ final class ReplicaSelector {
    * and otherwise another index, by weight. Returns -1 if no replica has a weight.
    */
   private int drawReplicaIndex(List<NodeId> replicas, int usualIndex, long nowNanos) {
-    if (computeWeight(getPeer(replicas.get(usualIndex), nowNanos), nowNanos) == 1) {
+    PeerState usualPeer = getPeer(replicas.get(usualIndex), nowNanos);
+    if (computeWeight(usualPeer, nowNanos) == 1 && usualPeer.getWeight().computePreference() == 1) {
       return usualIndex;
     }
     double[] weights = new double[replicas.size()];
@@ -238,7 +261,10 @@ final class ReplicaSelector {
             Math.min(bestWeight, peer.getWeight().getValue() * computeDelayFactor(peer, nowNanos));
       }
     }
-    if (drawFraction() * bestWeight < weights[usualIndex]) {
+    if (bestWeight >= MAX_OVERLOADED_WEIGHT && hasSpareTime()) {
+      applyPreferences(replicas, weights, nowNanos);
+    }
+    if (drawFraction() * Doubles.max(weights) < weights[usualIndex]) {
       return usualIndex;
     }
     weights[usualIndex] = 0;
@@ -248,6 +274,26 @@ final class ReplicaSelector {
       index--;
     }
     return index;
+  }
+
+  /**
+   * Multiplies {@code weights} by the preferences, whose effect fades as the best replica gets
+   * busy.
+   */
+  private void applyPreferences(List<NodeId> replicas, double[] weights, long nowNanos) {
+    double[] preferences = new double[weights.length];
+    int bestIndex = 0;
+    for (int i = 0; i < weights.length; i++) {
+      preferences[i] =
+          weights[i] == 0 ? 0 : getPeer(replicas.get(i), nowNanos).getWeight().computePreference();
+      bestIndex = preferences[i] > preferences[bestIndex] ? i : bestIndex;
+    }
+    WorkerLoad load = getPeer(replicas.get(bestIndex), nowNanos).getLastWorkerLoad();
+    double exponent =
+        Math.clamp((MAX_SPARE_BUSY_PERCENT - load.busyPercent()) / PREFERENCE_FADE_PERCENT, 0, 1);
+    for (int i = 0; i < weights.length; i++) {
+      weights[i] *= StrictMath.pow(preferences[i], exponent);
+    }
   }
 
   private double computeWeight(PeerState peer, long nowNanos) {

@@ -32,8 +32,15 @@ final class ReplicaWeight {
    */
   private static final double SMOOTHING_NANOS = 500_000_000;
 
+  /** Each such percentage of jitter divides the preference by e. */
+  private static final double JITTER_DECAY_PERCENT = 3.5;
+
+  /** Leaves an avoided node the reads that bring its reports. */
+  private static final double MIN_PREFERENCE = 0.02;
+
   private volatile long lastSampleNanos;
   private volatile double meanRatio = 1;
+  private volatile int jitterPercent;
 
   /** How long a node took for a request that was abandoned without a reply. */
   record AbandonedRequest(PeerState peer, long elapsedNanos) {}
@@ -69,6 +76,21 @@ final class ReplicaWeight {
   double getValue() {
     double speed = Math.min(1, MAX_FULL_WEIGHT_RATIO / meanRatio);
     return speed * speed * speed * speed;
+  }
+
+  void recordJitter(int newJitterPercent) {
+    jitterPercent = newJitterPercent;
+  }
+
+  /**
+   * Returns a further factor, above 0 and at most 1, for a shard whose other replicas have time to
+   * spare. A wide read waits for its slowest node, so even a few late replies are worth avoiding.
+   */
+  double computePreference() {
+    double value = getValue();
+    double preference =
+        jitterPercent == 0 ? value : value * StrictMath.exp(-jitterPercent / JITTER_DECAY_PERCENT);
+    return Math.max(preference, Math.min(1, MIN_PREFERENCE / value));
   }
 
   /** Returns whether the node's usual reply is as late as a straggler's. */

@@ -32,6 +32,11 @@ final class StragglerDetector {
     }
   }
 
+  private static final double MIN_HEDGE_DELAY_SHARE = 0.2;
+
+  /** The polling intervals of two nodes can cause this much. */
+  private static final long MIN_HEDGE_DELAY_NANOS = 2_000_000;
+
   private static final Rule EARLY_RULE = new Rule(4, 1, 4);
   private static final Rule LATE_RULE = new Rule(8, 2, 2);
 
@@ -53,6 +58,30 @@ final class StragglerDetector {
   void recordSubRequest() {
     budget.recordSubRequest();
     followUpBudget.recordSubRequest();
+  }
+
+  /**
+   * Returns how much longer to wait for the last requests of a wide read whose others took {@code
+   * elapsedNanos}, or -1 for no early hedge. The wait grows as the upper half of the budget is
+   * spent, so the hedges go to the slowest requests. Thread-safe.
+   */
+  long computeHedgeDelayNanos(long elapsedNanos) {
+    double spentShare = 2 * (1 - budget.getUnspentShare());
+    return spentShare >= 1
+        ? -1
+        : Math.max(
+            MIN_HEDGE_DELAY_NANOS,
+            (long) ((double) elapsedNanos * (MIN_HEDGE_DELAY_SHARE + spentShare)));
+  }
+
+  /** Marks {@code request} as straggling, which says nothing about its node. Thread-safe. */
+  void hedgeEarly(SubRequest request) {
+    if (request.isInFlight()
+        && !request.isStalled()
+        && !request.isStraggling()
+        && budget.tryAcquire()) {
+      request.markStraggling();
+    }
   }
 
   /** Returns whether stragglers of {@code scope} are detected. */

@@ -134,7 +134,7 @@ public final class SubRequest {
     return straggling;
   }
 
-  /** Called by the watchdog, once. Notifies the listener. */
+  /** Notifies the listener. */
   void markStraggling() {
     straggling = true;
     stallListener.run();

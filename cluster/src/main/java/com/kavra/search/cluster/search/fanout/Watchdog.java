@@ -95,6 +95,10 @@ final class Watchdog {
     this.executor = executor;
   }
 
+  StragglerDetector getStragglerDetector() {
+    return stragglerDetector;
+  }
+
   /** Watches {@code scope} until it closes. */
   void watchScope(ReadScope scope) {
     newScopes.add(scope);
@@ -157,7 +161,8 @@ final class Watchdog {
         inspectRequest(request, scope.isExpensive());
         boolean mayProbe =
             !isWide
-                || request.isStraggling()
+                || (request.isStraggling()
+                    && request.getPeer().isLagging(executor.getMonotonicNanos()))
                 || request.watch.ageTicks >= WIDE_READ_FIRST_PROBE_TICKS;
         if (mayProbe && beginProbeIfDue(request)) {
           dueProbes.computeIfAbsent(request.getPeer(), _ -> new ArrayList<>()).add(request);

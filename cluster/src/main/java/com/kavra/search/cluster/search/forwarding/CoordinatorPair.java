@@ -19,6 +19,9 @@ final class CoordinatorPair {
 
   private static final double RETURN_LOG_RATIO = 0.1;
 
+  /** Lost CPU time delays a few searches by much, which hardly shows in the mean logarithm. */
+  private static final double LOG_RATIO_PER_LOST_PERCENT = 0.025;
+
   private static final long FAILURE_AVOIDANCE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final List<Coordinator> coordinators;
@@ -56,9 +59,11 @@ final class CoordinatorPair {
     return null;
   }
 
-  void recordLatency(Coordinator coordinator, long latencyNanos) {
+  void recordLatency(Coordinator coordinator, long latencyNanos, int excessLossPercent) {
     int index = coordinators.indexOf(coordinator);
-    double logLatency = StrictMath.log((double) Math.max(1, latencyNanos));
+    double logLatency =
+        StrictMath.log((double) Math.max(1, latencyNanos))
+            + LOG_RATIO_PER_LOST_PERCENT * excessLossPercent;
     if (index == usedIndex) {
       usedLogLatency =
           Double.isNaN(usedLogLatency)

@@ -11,6 +11,7 @@ import com.kavra.search.model.cluster.NodeInfo;
 import com.kavra.search.model.mapping.IndexSetting;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +61,8 @@ public final class IndexForwarding {
 
   private static final int FORCED_GROUP_SIZE = 3;
 
-  /** Forced forwarding uses each way of fetching for about a second in turn. */
-  private static final long FORCED_MODE_TIME_BIT = 1 << 30;
+  /** The documents in a reply to a usual search, with a margin for {@link #HYSTERESIS_FACTOR}. */
+  private static final double TYPICAL_CANDIDATE_BYTES = 2048;
 
   private final ReadDispatcher dispatcher;
   private final NodeId localNode;
@@ -72,6 +73,9 @@ public final class IndexForwarding {
   private final RateMeter clientSearches;
 
   private final RateMeter coordinatedSearches;
+
+  /** The bytes of the documents that the replies to those searches could carry. */
+  private final RateMeter candidates;
 
   /** The searches that a coordinator has refused, and those that this node has refused for it. */
   private final RateMeter refusedSearches;
@@ -127,6 +131,7 @@ public final class IndexForwarding {
     this.workerCount = workerCount;
     clientSearches = new RateMeter(nowNanos);
     coordinatedSearches = new RateMeter(nowNanos);
+    candidates = new RateMeter(nowNanos);
     pair = new CoordinatorPair(List.of(), nowNanos);
     previousPair = pair;
     nextDecisionNanos = nowNanos;
@@ -138,24 +143,28 @@ public final class IndexForwarding {
     clientSearches.recordEvent(nowNanos);
   }
 
-  /** Records that this node has sent a query to the shards, for any node's client. */
-  public void recordCoordinatedSearch(long nowNanos) {
+  /**
+   * Records that this node sends a query to the shards, for any node's client. Returns the share of
+   * its candidate documents that the replies may carry, which is 1 or more for all.
+   *
+   * @param candidateBytes the size of all those documents
+   */
+  public double recordCoordinatedSearch(IndexMetadata index, long candidateBytes, long nowNanos) {
     coordinatedSearches.recordEvent(nowNanos);
+    candidates.recordEvents(candidateBytes, nowNanos);
+    return forcesForwarding
+        ? Math.floorMod(TimeUnit.NANOSECONDS.toSeconds(nowNanos), 3) / 2.0
+        : getMaxCandidateRate(index) / Math.max(1, candidates.computeRate(nowNanos));
+  }
+
+  /** Returns bytes in a second. */
+  private static double getMaxCandidateRate(IndexMetadata index) {
+    return (double)
+        (index.settings().getValue(IndexSetting.SEARCH_MAX_PREFETCH_MB_PER_SECOND) << 20);
   }
 
   public double computeCoordinatedRate(long nowNanos) {
     return coordinatedSearches.computeRate(nowNanos);
-  }
-
-  /**
-   * Returns whether this node would receive too much if every search that it coordinates got {@code
-   * byteCount} of documents that miss its page.
-   */
-  public boolean exceedsPrefetchLimit(IndexMetadata index, long byteCount, long nowNanos) {
-    long maxMegabytes = index.settings().getValue(IndexSetting.SEARCH_MAX_PREFETCH_MB_PER_SECOND);
-    return forcesForwarding
-        ? (nowNanos & FORCED_MODE_TIME_BIT) == 0
-        : computeCoordinatedRate(nowNanos) * (double) byteCount > (double) (maxMegabytes << 20);
   }
 
   /** Returns the coordinator of the next search, or null if that is this node. */
@@ -207,8 +216,12 @@ public final class IndexForwarding {
    * @param coordinatedRate the searches in a second that {@code coordinator} has reported
    */
   public synchronized void recordAnswer(
-      Coordinator coordinator, long latencyNanos, int coordinatedRate, long nowNanos) {
-    pair.recordLatency(coordinator, latencyNanos);
+      Coordinator coordinator,
+      long latencyNanos,
+      int excessLossPercent,
+      int coordinatedRate,
+      long nowNanos) {
+    pair.recordLatency(coordinator, latencyNanos, excessLossPercent);
     if (coordinatedRate >= MIN_SHARING_FACTOR * clientSearches.computeRate(nowNanos)) {
       lastSharedNanos += Math.max(0, nowNanos - lastSharedNanos);
     } else if (nowNanos - lastSharedNanos > MAX_UNSHARED_NANOS) {
@@ -240,8 +253,7 @@ public final class IndexForwarding {
     int coordinatorCount =
         plan.index().settings().getIntValue(IndexSetting.SEARCH_COORDINATOR_COUNT);
     if (coordinatorCount == 0) {
-      groupSize =
-          forcesForwarding ? FORCED_GROUP_SIZE : selectGroupSize(plan.routes().size(), nowNanos);
+      groupSize = forcesForwarding ? FORCED_GROUP_SIZE : selectGroupSize(plan, nowNanos);
     }
     if (origin == null
         || !map.getFeatureVersion().isAtLeast(FeatureVersion.V6)
@@ -267,7 +279,8 @@ public final class IndexForwarding {
    * Assumes that the other nodes have as many searches as this one. Returns 1 for no forwarding.
    */
   @GuardedBy("this")
-  private int selectGroupSize(int shardCount, long nowNanos) {
+  private int selectGroupSize(ReadPlan plan, long nowNanos) {
+    int shardCount = plan.routes().size();
     double rate = clientSearches.computeRate(nowNanos);
     if (shardCount < MIN_SHARD_COUNT
         || nowNanos - pauseEndNanos < 0
@@ -277,8 +290,14 @@ public final class IndexForwarding {
     double maxRate =
         workerCount
             * Math.min(MAX_SEARCH_RATE_PER_WORKER, MAX_SUB_REQUEST_RATE_PER_WORKER / shardCount);
+    // A fetch is a second wait for the slowest node, so more coordinators are the cheaper relief.
+    double maxPrefetchingRate =
+        getMaxCandidateRate(plan.index()) / (TYPICAL_CANDIDATE_BYTES * shardCount);
     for (int size : GROUP_SIZES) {
-      if (rate * size <= maxRate * (size == groupSize ? HYSTERESIS_FACTOR : 1)) {
+      boolean mayFetch = size == GROUP_SIZES.getLast() || maxPrefetchingRate == 0;
+      if (rate * size
+          <= (mayFetch ? maxRate : Math.min(maxRate, maxPrefetchingRate))
+              * (size == groupSize ? HYSTERESIS_FACTOR : 1)) {
         return size;
       }
     }

@@ -14,8 +14,12 @@ final class RateMeter {
     lastEventNanos = nowNanos;
   }
 
-  synchronized void recordEvent(long nowNanos) {
-    decayedCount = computeCount(nowNanos) + 1;
+  void recordEvent(long nowNanos) {
+    recordEvents(1, nowNanos);
+  }
+
+  synchronized void recordEvents(long count, long nowNanos) {
+    decayedCount = computeCount(nowNanos) + (double) count;
     lastEventNanos += Math.max(0, nowNanos - lastEventNanos);
   }
 

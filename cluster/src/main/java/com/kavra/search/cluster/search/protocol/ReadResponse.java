@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param queueDelayNanos how long a new simple search would wait on the node
  * @param load null below feature version 6, and may be if the node has not answered
+ * @param jitterPercent 0 without a {@code load}. Otherwise the excess share of its CPU time that
+ *     the node loses, or an equivalent.
  * @param servingPercent the percentage of its usual reads that the node asks for
  * @param pinned whether the node keeps the snapshots until the read is released
  * @param covers one for each target of the request; empty unless the node has answered
@@ -19,6 +21,7 @@ public record ReadResponse<R>(
     Status status,
     long queueDelayNanos,
     @Nullable WorkerLoad load,
+    int jitterPercent,
     int servingPercent,
     ReadTiming timing,
     boolean pinned,
@@ -80,6 +83,7 @@ public record ReadResponse<R>(
           writer.writeVarInt(response.status.ordinal() | (load == null ? 0 : LOAD_FLAG));
           if (load != null) {
             LOAD_CODEC.write(writer, load);
+            writer.writeVarInt(response.jitterPercent);
           }
           writer.writeVarLong(response.queueDelayNanos).writeVarInt(response.servingPercent);
           ReadTiming.CODEC.write(writer, response.timing);
@@ -91,10 +95,12 @@ public record ReadResponse<R>(
         reader -> {
           int flaggedStatus = reader.readVarInt();
           WorkerLoad load = (flaggedStatus & LOAD_FLAG) == 0 ? null : LOAD_CODEC.read(reader);
+          int jitterPercent = load == null ? 0 : reader.readVarInt();
           return new ReadResponse<>(
               STATUSES[flaggedStatus & ~LOAD_FLAG],
               reader.readVarLong(),
               load,
+              jitterPercent,
               reader.readVarInt(),
               ReadTiming.CODEC.read(reader),
               reader.readBoolean(),

@@ -22,20 +22,21 @@ final class DocumentSizes {
   private final Map<IndexId, Long> bytesByIndex = new ConcurrentHashMap<>();
 
   long estimateBytes(IndexId indexId) {
-    return bytesByIndex.getOrDefault(indexId, UNKNOWN_BYTES);
+    return Math.max(MIN_BYTES, bytesByIndex.getOrDefault(indexId, UNKNOWN_BYTES));
   }
 
-  /** Like {@link #estimateBytes}, but assumes small documents until a page has been recorded. */
+  /**
+   * Like {@link #estimateBytes}, but without the fixed cost, and assumes small documents until a
+   * page has been recorded.
+   */
   long estimateTypicalBytes(IndexId indexId) {
     return bytesByIndex.getOrDefault(indexId, MIN_BYTES);
   }
 
   void recordPage(IndexId indexId, List<SearchResponse.Hit> hits) {
     long meanBytes =
-        Math.max(
-            MIN_BYTES,
-            QueryReply.sumMemoryBytes(Lists.transform(hits, SearchResponse.Hit::document))
-                / hits.size());
+        QueryReply.sumMemoryBytes(Lists.transform(hits, SearchResponse.Hit::document))
+            / hits.size();
     long previousBytes = bytesByIndex.getOrDefault(indexId, 0L);
     bytesByIndex.put(indexId, Math.max(meanBytes, previousBytes - previousBytes / DECAY_DIVISOR));
   }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param statistics parallel to the keys of the compiled search
  * @param documents parallel to {@code hits}
  * @param coordinatedRate the searches of the index that the coordinator runs in a second
+ * @param excessLossPercent how much more of its CPU time than usual the coordinator loses
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record ForwardedResult(
@@ -33,7 +34,8 @@ public record ForwardedResult(
     List<RankedHit> hits,
     List<FetchedDocument> documents,
     SearchTrace trace,
-    int coordinatedRate) {
+    int coordinatedRate,
+    int excessLossPercent) {
   private static final Codec<ForwardedResult> PRESENT_CODEC =
       Codec.of(
           (writer, result) -> {
@@ -47,7 +49,7 @@ public record ForwardedResult(
                 .writeList(result.hits, RankedHit.CODEC::write);
             QueryReply.DOCUMENTS_CODEC.write(writer, result.documents);
             SearchTrace.CODEC.write(writer, result.trace);
-            writer.writeVarInt(result.coordinatedRate);
+            writer.writeVarInt(result.coordinatedRate).writeVarInt(result.excessLossPercent);
           },
           reader ->
               new ForwardedResult(
@@ -59,6 +61,7 @@ public record ForwardedResult(
                   reader.readList(RankedHit.CODEC::read),
                   QueryReply.DOCUMENTS_CODEC.read(reader),
                   SearchTrace.CODEC.read(reader),
+                  reader.readVarInt(),
                   reader.readVarInt()));
 
   static final Codec<Optional<ForwardedResult>> CODEC =
@@ -67,7 +70,7 @@ public record ForwardedResult(
           reader -> Optional.ofNullable(reader.readNullable(PRESENT_CODEC::read)));
 
   static ForwardedResult fromResponse(
-      SearchResponse response, SearchTrace trace, int coordinatedRate) {
+      SearchResponse response, SearchTrace trace, int coordinatedRate, int excessLossPercent) {
     return new ForwardedResult(
         Longs.toArray(response.statistics().getFirst().values()),
         response.shardCount(),
@@ -76,7 +79,8 @@ public record ForwardedResult(
         Lists.transform(response.hits(), SearchResponse.Hit::rank),
         Lists.transform(response.hits(), SearchResponse.Hit::document),
         trace,
-        coordinatedRate);
+        coordinatedRate,
+        excessLossPercent);
   }
 
   SearchResponse toResponse(

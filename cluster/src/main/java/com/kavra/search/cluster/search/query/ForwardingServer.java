@@ -46,6 +46,9 @@ final class ForwardingServer implements ReadServer.ExternalReads {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     service.checkCredit(map, index);
+    server
+        .getJitterMeter()
+        .recordForwardedSearch(service.getEnvironment().executor().getMonotonicNanos());
     service
         .getDispatcher()
         .recordCoordinatorRole(request.coordinatorRank(), request.coordinatorCount());
@@ -92,7 +95,8 @@ final class ForwardingServer implements ReadServer.ExternalReads {
             .getForwarder()
             .getForwarding(request.indexId())
             .computeCoordinatedRate(service.getEnvironment().executor().getMonotonicNanos());
-    return ForwardedResult.fromResponse(response, search.getTrace(), (int) rate);
+    return ForwardedResult.fromResponse(
+        response, search.getTrace(), (int) rate, server.getJitterMeter().getExcessLossPercent());
   }
 
   /** The sender repeats a search that has an error of its own, and so reports that as usual. */

@@ -366,6 +366,9 @@ final class NodeSearch {
             // The page rarely reaches the last hit of a share, or else the result must be extended
             // anyway.
             hitLimit < search.from() + search.size() ? hitLimit - 1 : hitLimit);
+    if (request.limits().maxCandidateCount() > 0) {
+      candidateCount = Math.min(candidateCount, request.limits().maxCandidateCount());
+    }
     // Most candidates miss the page, but a fetch costs two messages and a second wait for the
     // slowest node.
     if (!read.getViews().getFirst().snapshot().engine().hasSourceReadBacklog()) {

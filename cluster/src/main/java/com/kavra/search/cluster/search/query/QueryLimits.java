@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     5
  * @param reportsCounts whether the statistics are a guess, so that the reply must have the true
  *     counts; needs feature version 6
+ * @param maxCandidateCount the most documents of {@link FetchMode#CANDIDATES}, or 0 for no limit; a
+ *     limit needs feature version 6
  */
 public record QueryLimits(
     long sharedDocumentCount,
@@ -27,7 +29,8 @@ public record QueryLimits(
     FetchMode fetchMode,
     @Nullable RankedHit fetchThreshold,
     boolean samplesValues,
-    boolean reportsCounts) {
+    boolean reportsCounts,
+    int maxCandidateCount) {
   static final QueryLimits NONE =
       new QueryLimits(0, null, TermsSelection.ALL.bucketLimit(), FetchMode.NONE, null);
 
@@ -39,6 +42,7 @@ public record QueryLimits(
   private static final int SAMPLES_FLAG = 0x40;
 
   private static final int COUNTS_FLAG = 0x20;
+  private static final int CANDIDATE_COUNT_SHIFT = 7;
 
   static final Codec<QueryLimits> CODEC =
       Codec.of(
@@ -50,7 +54,8 @@ public record QueryLimits(
                   .writeVarInt(
                       limits.fetchMode.ordinal()
                           | (limits.samplesValues ? SAMPLES_FLAG : 0)
-                          | (limits.reportsCounts ? COUNTS_FLAG : 0))
+                          | (limits.reportsCounts ? COUNTS_FLAG : 0)
+                          | limits.maxCandidateCount << CANDIDATE_COUNT_SHIFT)
                   .writeNullable(limits.fetchThreshold, RankedHit.CODEC::write),
           reader -> {
             long sharedDocumentCount = reader.readVarLong();
@@ -61,10 +66,11 @@ public record QueryLimits(
                 sharedDocumentCount,
                 threshold,
                 bucketLimit,
-                FETCH_MODES[mode & ~(SAMPLES_FLAG | COUNTS_FLAG)],
+                FETCH_MODES[mode & (COUNTS_FLAG - 1)],
                 reader.readNullable(RankedHit.CODEC::read),
                 (mode & SAMPLES_FLAG) != 0,
-                (mode & COUNTS_FLAG) != 0);
+                (mode & COUNTS_FLAG) != 0,
+                mode >>> CANDIDATE_COUNT_SHIFT);
           });
 
   /** Creates limits without samples and counts. */
@@ -81,7 +87,8 @@ public record QueryLimits(
         fetchMode,
         fetchThreshold,
         /* samplesValues= */ false,
-        /* reportsCounts= */ false);
+        /* reportsCounts= */ false,
+        /* maxCandidateCount= */ 0);
   }
 
   public enum FetchMode {
@@ -106,7 +113,8 @@ public record QueryLimits(
         newFetchMode,
         fetchThreshold,
         samplesValues,
-        reportsCounts);
+        reportsCounts,
+        maxCandidateCount);
   }
 
   /**
@@ -121,7 +129,23 @@ public record QueryLimits(
         FetchMode.CANDIDATES,
         fetchThreshold,
         samplesValues,
-        reportsCounts);
+        reportsCounts,
+        maxCandidateCount);
+  }
+
+  /**
+   * Returns these limits with at most {@code count} candidates in a reply. Needs feature version 6.
+   */
+  QueryLimits withMaxCandidates(int count) {
+    return new QueryLimits(
+        sharedDocumentCount,
+        threshold,
+        bucketLimit,
+        count == 0 ? FetchMode.NONE : fetchMode,
+        fetchThreshold,
+        samplesValues,
+        reportsCounts,
+        count);
   }
 
   /** Returns these limits for a search whose statistics are a guess. */
@@ -133,7 +157,8 @@ public record QueryLimits(
         fetchMode,
         fetchThreshold,
         samplesValues,
-        /* reportsCounts= */ true);
+        /* reportsCounts= */ true,
+        maxCandidateCount);
   }
 
   /** Returns the fraction of the searched documents that {@code documentCount} is taken to be. */

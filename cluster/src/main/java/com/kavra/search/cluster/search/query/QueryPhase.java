@@ -8,7 +8,6 @@ import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.NodeReply;
 import com.kavra.search.cluster.search.fanout.ReadOperation;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
-import com.kavra.search.cluster.search.forwarding.IndexForwarding;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
 import com.kavra.search.cluster.search.query.QueryLimits.FetchMode;
 import com.kavra.search.cluster.search.serving.Futures;
@@ -75,7 +74,8 @@ final class QueryPhase {
             FetchMode.NONE,
             null,
             context.samplesValues(),
-            /* reportsCounts= */ false);
+            /* reportsCounts= */ false,
+            /* maxCandidateCount= */ 0);
   }
 
   CompletableFuture<List<NodeResult>> searchPartitions() {
@@ -96,9 +96,7 @@ final class QueryPhase {
     boolean usesWaves = areShardsLarge && !supportsVersion6;
     FetchMode fetchMode =
         usesWaves || shardCount == 1 ? FetchMode.NONE : selectFetchMode(countUnneededCandidates());
-    if (supportsVersion6 && mayUseFrame() && recordFramedQuery()) {
-      fetchMode = FetchMode.NONE;
-    }
+
     QueryLimits limits =
         hasLimits
             ? new QueryLimits(documentCount, null, fullLimits.bucketLimit(), fetchMode, null)
@@ -117,7 +115,10 @@ final class QueryPhase {
           .service()
           .getBatcher()
           .readPartitions(
-              context.scope(), index.plan(), new FramedQuery(context, this, index, limits));
+              context.scope(),
+              index.plan(),
+              new FramedQuery(
+                  context, this, index, supportsVersion6 ? limitCandidates(limits) : limits));
     }
     List<CompletableFuture<List<NodeResult>>> pending = new ArrayList<>(indices.size());
     for (SearchedIndex index : indices) {
@@ -179,20 +180,29 @@ final class QueryPhase {
   }
 
   /**
-   * Counts this query, and returns whether this node coordinates so many that the replies must not
-   * carry candidates. The fetches of a frame then share their packets. See journal/forwarding.md.
+   * Counts this query, and asks for fewer documents if this node coordinates so many searches that
+   * it would receive too much. The last candidates are the least likely to be on the page, so few
+   * nodes then get a fetch. See journal/forwarding.md.
    */
-  private boolean recordFramedQuery() {
+  private QueryLimits limitCandidates(QueryLimits limits) {
     IndexMetadata index = indices.getFirst().plan().index();
     QueryService service = context.service();
-    IndexForwarding forwarding = service.getForwarder().getForwarding(index.id());
-    long nowNanos = service.getEnvironment().executor().getMonotonicNanos();
-    forwarding.recordCoordinatedSearch(nowNanos);
-    return shardCount > 1
-        && forwarding.exceedsPrefetchLimit(
-            index,
-            countUnneededCandidates() * service.getDocumentSizes().estimateTypicalBytes(index.id()),
-            nowNanos);
+    int candidateCount =
+        limits.fetchMode() == FetchMode.CANDIDATES
+            ? Math.max(1, ShardLimits.computeHitLimit(hitCount, 1.0 / shardCount) - 1)
+            : 0;
+    double share =
+        service
+            .getForwarder()
+            .getForwarding(index.id())
+            .recordCoordinatedSearch(
+                index,
+                (long) shardCount
+                    * candidateCount
+                    * service.getDocumentSizes().estimateTypicalBytes(index.id()),
+                service.getEnvironment().executor().getMonotonicNanos());
+    int allowedCount = (int) Math.round(share * candidateCount);
+    return allowedCount >= candidateCount ? limits : limits.withMaxCandidates(allowedCount);
   }
 
   /** Weighs the messages of a fetch against {@code wastedCount} documents that miss the page. */

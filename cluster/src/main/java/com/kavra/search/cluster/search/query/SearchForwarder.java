@@ -166,6 +166,7 @@ final class SearchForwarder {
                         forwarding.recordAnswer(
                             coordinator,
                             nowNanos - startNanos,
+                            answer.excessLossPercent(),
                             answer.coordinatedRate(),
                             nowNanos));
               } else if (isRefusal(failure)) {

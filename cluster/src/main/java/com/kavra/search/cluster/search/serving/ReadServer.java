@@ -61,6 +61,7 @@ public final class ReadServer {
   private final CoverResolver coverResolver = new CoverResolver();
   private final WorkerProgress workerProgress = new WorkerProgress();
   private final ReadTable reads;
+  private final JitterMeter jitterMeter;
   private final SlowItemMonitor slowItemMonitor;
   private volatile int servingPercent = 100;
   private volatile @Nullable ExternalReads externalReads;
@@ -92,6 +93,7 @@ public final class ReadServer {
     this.replicas = replicas;
     reads = new ReadTable(executor, scheduler);
     slowItemMonitor = new SlowItemMonitor(executor);
+    jitterMeter = new JitterMeter(executor.getMonotonicNanos());
     transport.register(ReadMessages.PROBE, this::handleProbe);
     transport.register(
         ReadMessages.SERVING_PERCENT, (_, _) -> CompletableFuture.completedFuture(servingPercent));
@@ -238,6 +240,10 @@ public final class ReadServer {
    */
   public boolean isInFullService() {
     return servingPercent == 100 && !areWorkersStalled() && !shouldReject(/* hasCredit= */ true);
+  }
+
+  public JitterMeter getJitterMeter() {
+    return jitterMeter;
   }
 
   public void setExternalReads(ExternalReads newReads) {
@@ -495,10 +501,12 @@ public final class ReadServer {
     if (pin != null) {
       read.setExpiryNanos(nowNanos + pin.lease().toNanos());
     }
+    WorkerLoad load = findLoad();
     return new ReadResponse<>(
         Status.ANSWERED,
         scheduler.estimateQueueDelayNanos(),
-        findLoad(),
+        load,
+        load == null ? 0 : jitterMeter.computeJitterPercent(nowNanos),
         servingPercent,
         read.computeTiming(nowNanos),
         pin != null,
@@ -519,6 +527,7 @@ public final class ReadServer {
             Status.OVERLOADED,
             /* queueDelayNanos= */ 0,
             findLoad(),
+            /* jitterPercent= */ 0,
             servingPercent,
             ReadTiming.NONE,
             false,
@@ -531,6 +540,7 @@ public final class ReadServer {
         status,
         scheduler.estimateQueueDelayNanos(),
         /* load= */ null,
+        /* jitterPercent= */ 0,
         servingPercent,
         ReadTiming.NONE,
         false,

@@ -315,6 +315,29 @@ final class ForwardingTest {
     assertThat(Sets.intersection(Set.copyOf(fetchSends), frameSends)).isNotEmpty();
   }
 
+  @Test
+  void coordinatorNearItsLimitAsksForFewerCandidates() {
+    searcher.isCached = _ -> false;
+    cluster.shards.forEach(shard -> shard.documentCount = 100);
+    int unlimitedCount = countDocumentReads();
+    cluster.changeSettings("{\"search.max_prefetch_mb_per_second\":1}");
+
+    assertThat(countDocumentReads()).isBetween(PAGE_SIZE, unlimitedCount - 1);
+  }
+
+  /** Returns the documents that the shards read for a search, at 1,000 searches a second. */
+  private int countDocumentReads() {
+    int searchCount = 1000;
+    searcher.diskReadCount = 0;
+    List<CompletableFuture<SearchResponse>> searches = new ArrayList<>();
+    for (int i = 0; i < searchCount; i++) {
+      searches.add(startSearch());
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+    searches.forEach(search -> assertPage(cluster.simulator.waitFor(search)));
+    return searcher.diskReadCount / searchCount;
+  }
+
   private void assertNothingIsForwarded() {
     cluster.simulator.runFor(Duration.ofSeconds(1));
     runSearches(1);

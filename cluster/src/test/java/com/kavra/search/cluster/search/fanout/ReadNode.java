@@ -73,6 +73,10 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   Duration sliceDelay = Duration.ofMillis(1);
   boolean overloaded;
+
+  /** Replaces the measured load unless null. */
+  WorkerLoad reportedLoad;
+
   boolean refusesOneCost;
   boolean completesTasksAtOnce;
 
@@ -292,6 +296,9 @@ final class ReadNode implements ClusterMapSource, Scheduler {
 
   @Override
   public WorkerLoad getWorkerLoad() {
+    if (reportedLoad != null) {
+      return reportedLoad;
+    }
     if (loadMeter != null) {
       return loadMeter.getLoad(executor.getMonotonicNanos());
     }

@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.fanout;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -10,6 +11,7 @@ import com.kavra.search.cluster.search.statistics.StatisticsService;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.scheduler.memory.MemoryBudget;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A search each millisecond, on three shards of two replicas. A replica has one worker, which they
@@ -74,6 +78,26 @@ class ReplicaWeightTest {
     assertThat(recovered.usualNodeShare).isGreaterThan(0.95);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 90})
+  void nodeThatLosesCpuTimeIsAvoidedUnlessItsPeerIsBusy(int busyPercent) {
+    cluster.nodes.forEach(
+        node ->
+            node.reportedLoad =
+                new WorkerLoad(
+                    busyPercent,
+                    /* standingDelayNanos= */ 0,
+                    /* idleNanos= */ 0,
+                    /* isOverloaded= */ false));
+    recordCpuSamples(/* receivedShare= */ 0.75);
+    runSearches(100);
+    assertThat(measurePeriod().usualNodeShare).isCloseTo(busyPercent < 50 ? 0 : 1, within(0.1));
+
+    recordCpuSamples(/* receivedShare= */ 0.95);
+    runSearches(1000);
+    assertThat(measurePeriod().usualNodeShare).isGreaterThan(0.95);
+  }
+
   @Test
   void nodeWithASlowBarrierGetsFewReads() {
     usualNode.barrierDelay = Duration.ofMillis(30);
@@ -99,6 +123,12 @@ class ReplicaWeightTest {
 
     assertThat(overloaded.usualNodeShare).isBetween(0.2, 0.6);
     assertThat(overloaded.p99Millis).isLessThan(50);
+  }
+
+  private void recordCpuSamples(double receivedShare) {
+    for (int i = 0; i < 10; i++) {
+      usualNode.server.getJitterMeter().recordCpuSample(/* requestedShare= */ 0.5, receivedShare);
+    }
   }
 
   private Period measurePeriod() {

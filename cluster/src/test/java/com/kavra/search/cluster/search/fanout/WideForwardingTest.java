@@ -48,9 +48,10 @@ final class WideForwardingTest {
         .filteredOn(entry -> entry.getCount() > 5 * SHARD_COUNT)
         .hasSizeLessThanOrEqualTo(NODE_COUNT / 4);
     assertThat(frameSenders.size()).isLessThan(earlierFrameCount * 2 / 3);
+    // The two other copies of a shard serve most frames in place of a coordinator.
     assertThat(frameReceivers.entrySet())
         .hasSize(NODE_COUNT)
-        .allMatch(entry -> entry.getCount() < 1.1 * frameReceivers.size() / NODE_COUNT);
+        .allMatch(entry -> entry.getCount() < 0.55 * frameReceivers.size() / SHARD_COUNT);
     assertThat(after.failedShare()).isZero();
     assertThat(after.p99Millis()).isLessThan(before.p99Millis() + 10);
 
