@@ -54,9 +54,9 @@ class FlatLimitsTest {
     fixture.close();
   }
 
-  /** The smallest cache holds no forward index, and the next one only some leads and prefixes. */
+  /** The smallest cache holds no table of terms, and the next two only some leads. */
   @ParameterizedTest
-  @CsvSource({"100000, false", "1000000, true", "100000000, true"})
+  @CsvSource({"10000, false", "100000, true", "1000000, true", "100000000, true"})
   void indexesStayWithinTheCache(long capacityBytes, boolean hasForwardIndex) {
     SearchCache cache = new SearchCache(capacityBytes);
     LeafSearcher flat = new LeafSearcher(cache);
@@ -82,10 +82,7 @@ class FlatLimitsTest {
         """
         {"size": 0, "sort": ["price"], "track_total_hits": 50, "query": {"bool": {
           "must": {"match": {"title": "desk"}}, "filter": {"range": {"price": {"gt": 5}}}}}}""";
-    // A large lead is built once searches have spent as much without it.
-    for (int i = 0; i < 15; i++) {
-      runSearch(searcher, json);
-    }
+
     try (SearchRunner runner = new SearchRunner(/* maxRequestBytes= */ 64 << 10)) {
       assertThat(
               runner.startStep(() -> runSearch(searcher, BY_PRICE.formatted("c2"))).join().hits())

@@ -58,7 +58,7 @@ final class SignatureScan {
     for (int i = 0; i < count; i++) {
       int document = documents[i];
       documents[keptCount] = document;
-      keptCount += Long.numberOfTrailingZeros(~signatures[document] & requiredBits) / Long.SIZE;
+      keptCount += flagSubset(requiredBits, signatures[document]);
     }
     return keptCount;
   }
@@ -84,9 +84,7 @@ final class SignatureScan {
       long signature = signatures[document];
       float weight = leadWeight;
       for (int term = 0; term < termCount; term++) {
-        weight +=
-            termWeights[term]
-                * (float) (Long.numberOfTrailingZeros(~signature & termBits[term]) / Long.SIZE);
+        weight += termWeights[term] * (float) flagSubset(termBits[term], signature);
       }
       if (weight * computeRepeatFactor(signature, bm25) >= minBound) {
         documents[keptCount++] = document;
@@ -119,6 +117,11 @@ final class SignatureScan {
     // Arithmetic in place of a branch, for the frequency that stands for any higher one.
     int unbounded = frequency / Signatures.MAX_FREQUENCY * Lead.UNBOUNDED_FREQUENCY;
     return bm25.getUnitScoreLimit(frequency | unbounded, Signatures.getMinNorm(signature));
+  }
+
+  /** Returns 1 if {@code signature} has all of {@code bits}, and else 0, without a branch. */
+  private static int flagSubset(long bits, long signature) {
+    return Long.numberOfTrailingZeros(~signature & bits) / Long.SIZE;
   }
 
   /** Returns no bits for a term without an id, so that every document passes. */
