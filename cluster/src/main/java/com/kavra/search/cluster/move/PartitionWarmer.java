@@ -5,13 +5,13 @@ import com.kavra.search.model.PartitionId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Prepares the replicas of two shards for the searches during and after a cutover. */
+/** Prepares a shard for the searches that will reach imported partitions at their activation. */
 @FunctionalInterface
 public interface PartitionWarmer {
   /**
-   * Warms the replicas that {@code source} and {@code target} list. Completes within a bounded time
-   * and never fails, because a replica that misses its warm-up is only slower at first.
+   * Warms the replicas that {@code target} lists. Completes within a bounded time and never fails,
+   * because a replica that misses its warm-up is only slower at first.
    */
   CompletableFuture<Void> warmPartitions(
-      ShardLocation source, ShardLocation target, List<PartitionId> partitions, long totalBytes);
+      ShardLocation target, List<PartitionId> partitions, long totalBytes);
 }

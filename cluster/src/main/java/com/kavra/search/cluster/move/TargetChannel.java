@@ -20,7 +20,7 @@ final class TargetChannel {
   final ShardLocation target;
   final StepBatcher steps;
   final CutoverGroup cutover;
-  private final ShardReplica source;
+
   private final MoveContext context;
   private final SerialExecutor executor;
   private long nextLogNanos;
@@ -31,7 +31,7 @@ final class TargetChannel {
       MoveContext context,
       boolean isShared,
       BooleanSupplier isFenceDelayed) {
-    this.source = source;
+
     this.target = target;
     this.context = context;
     executor = source.getWriterExecutor();
@@ -56,8 +56,6 @@ final class TargetChannel {
     return context
         .warmer()
         .warmPartitions(
-            locateReplicas(
-                new ShardLocation(source.getShardId(), source.getGroup().getStatus().voters())),
             locateReplicas(target),
             drivers.stream().map(MoveDriver::getPartition).toList(),
             drivers.stream().mapToLong(MoveDriver::getCopiedBytes).sum());

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells reads when the fence of a replica's partitions has ended. A read during a fence takes three
- * rounds, and on a busy node those take the cores from the cutover that would end it. See
- * journal/cutover-under-traffic.md.
+ * rounds, which take cores from the cutover, and its first filter of partitions discards the
+ * compiled code of all searches. See journal/cutover-under-traffic.md.
  */
 final class FenceWait {
   /** A fence that lasts longer has met a fault, and no read waits for the rest of it. */

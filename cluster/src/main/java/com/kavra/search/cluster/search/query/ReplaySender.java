@@ -69,12 +69,12 @@ final class ReplaySender {
   }
 
   /** Completes normally after the last search, at the first failure, or at the time limit. */
-  CompletableFuture<Void> start(Duration messageInterval) {
-    sendNextMessage(messageInterval);
+  CompletableFuture<Void> start() {
+    sendNextMessage();
     return completion;
   }
 
-  private void sendNextMessage(Duration interval) {
+  private void sendNextMessage() {
     if (!searches.hasNext() || !getTimeout().isPositive()) {
       completion.complete(null);
       return;
@@ -85,12 +85,12 @@ final class ReplaySender {
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
-                    sendNextMessage(interval);
+                    sendNextMessage();
                   } else {
                     completion.complete(null);
                   }
                 },
-                task -> environment.executor().schedule(interval, task));
+                environment.executor());
   }
 
   private CompletableFuture<?> sendQuery() {

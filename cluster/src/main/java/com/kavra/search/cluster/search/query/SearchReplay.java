@@ -26,7 +26,6 @@ import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +64,6 @@ public final class SearchReplay {
 
   /** Bounds the search of the ring for an index that has few of its entries. */
   private static final int MAX_PASS_COUNT = 256;
-
-  /** The source serves clients meanwhile, so its replay is short and slow. */
-  private static final int SOURCE_SEARCH_COUNT = 128;
-
-  private static final Duration SOURCE_MESSAGE_INTERVAL = Duration.ofMillis(40);
 
   /**
    * The first partition of this size that a shard imports gets every recorded search, to fill its
@@ -135,11 +129,10 @@ public final class SearchReplay {
 
   /**
    * Sends recorded searches to the replicas of {@code target}, for the {@code partitions} that it
-   * imports. The replicas of {@code source} get a few for its other partitions, which is what
-   * searches ask them during the fence. Completes within a time limit, and never fails.
+   * imports. Completes within a time limit, and never fails.
    */
   public CompletableFuture<Void> replayForMove(
-      ShardLocation source, ShardLocation target, List<PartitionId> partitions, long totalBytes) {
+      ShardLocation target, List<PartitionId> partitions, long totalBytes) {
     ClusterMap map = environment.mapSource().getMap();
     ShardInfo shard = map.findShard(target.shardId());
     if (shard == null) {
@@ -156,22 +149,7 @@ public final class SearchReplay {
       SearchClass searchClass = ownedCount == 0 ? SearchClass.SIMPLE : SearchClass.EXPENSIVE;
       replays.add(
           createSender(node, target.shardId(), partitions, index, searchClass, searchCount)
-              .start(Duration.ZERO));
-    }
-    List<PartitionId> remaining = new ArrayList<>(owned.getOrDefault(source.shardId(), List.of()));
-    remaining.removeAll(new HashSet<>(partitions));
-    if (!remaining.isEmpty() && rate >= MIN_BUSY_SEARCHES_PER_SECOND) {
-      for (NodeId node : source.replicas()) {
-        replays.add(
-            createSender(
-                    node,
-                    source.shardId(),
-                    remaining,
-                    index,
-                    SearchClass.EXPENSIVE,
-                    Math.min(searchCount, SOURCE_SEARCH_COUNT))
-                .start(SOURCE_MESSAGE_INTERVAL));
-      }
+              .start());
     }
     return CompletableFuture.allOf(replays.toArray(CompletableFuture<?>[]::new));
   }
@@ -276,7 +254,7 @@ public final class SearchReplay {
                             target,
                             part.iterator(),
                             sendsFrames ? LOCAL_FRAME_ITEM_COUNT : 0)
-                        .start(Duration.ZERO))
+                        .start())
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -46,10 +46,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadServer {
   private static final int MAX_READ_COUNT = 131_072;
 
-  /** A read waits for the end of a fence if it has so many partitions, or the queue this delay. */
-  private static final int MIN_COSTLY_PARTITION_COUNT = 256;
-
-  private static final long MIN_BUSY_QUEUE_DELAY_NANOS = 2_000_000;
   private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
 
   private final Transport transport;
@@ -270,7 +266,7 @@ public final class ReadServer {
             barriers.add(
                 covering != null
                     ? CompletableFuture.completedFuture(new BarrierOutcome(covering, ""))
-                    : passBarrier(target, sender, planningId, request.requestId()));
+                    : passBarrier(request, target, sender, planningId));
           }
           int taskCount = barriers.size() * handler.countSearches(request.body());
           scheduler.addPendingTasks(taskCount);
@@ -383,14 +379,14 @@ public final class ReadServer {
   }
 
   private CompletableFuture<BarrierOutcome> passBarrier(
-      ShardTarget target, NodeId sender, long planningId, long requestId) {
+      ReadRequest<?> request, ShardTarget target, NodeId sender, long planningId) {
     ReadableReplica replica = replicas.findReplica(target.shardId());
     if (replica == null) {
       return CompletableFuture.completedFuture(new BarrierOutcome(null, "no replica is open"));
     }
     return barrierTracker
-        .awaitBarrier(replica, sender, planningId, requestId)
-        .thenCompose(_ -> awaitFenceIfBusy(replica, target))
+        .awaitBarrier(replica, sender, planningId, request.requestId())
+        .thenCompose(_ -> awaitFenceEnd(replica, request, target))
         .handle(
             (_, failure) ->
                 failure == null
@@ -399,15 +395,11 @@ public final class ReadServer {
                         null, String.valueOf(KavraException.unwrap(failure).getMessage())));
   }
 
-  /** A later snapshot is as fresh. */
-  private CompletableFuture<Void> awaitFenceIfBusy(ReadableReplica replica, ShardTarget target) {
+  /** Delays a read of a partition that was just fenced. A later snapshot is as fresh. */
+  private CompletableFuture<Void> awaitFenceEnd(
+      ReadableReplica replica, ReadRequest<?> request, ShardTarget target) {
     CompletableFuture<Void> fenceEnd = replica.getFenceEnd();
-    return !fenceEnd.isDone()
-            && target.permittedFenceEpoch() == ShardTarget.NO_FENCE
-            && (target.partitions().getSize() >= MIN_COSTLY_PARTITION_COUNT
-                || scheduler.estimateQueueDelayNanos() > MIN_BUSY_QUEUE_DELAY_NANOS)
-        ? fenceEnd
-        : NO_WAIT;
+    return fenceEnd.isDone() || findCoveringReplica(request, target) != null ? NO_WAIT : fenceEnd;
   }
 
   private <Q, R> CompletableFuture<ReadResponse<R>> serveRead(
