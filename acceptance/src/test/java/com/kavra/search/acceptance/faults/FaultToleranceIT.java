@@ -90,7 +90,9 @@ final class FaultToleranceIT {
         Integer.getInteger("faults.nodes", defaultNodeCount),
         Integer.getInteger("faults.dedicated.nodes", 2),
         Integer.getInteger("faults.count", 500),
-        List.of("cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s")),
+        List.of(
+            "cluster.repair_delay=" + System.getProperty("faults.repair.delay", "5s"),
+            "shard.write_aggregation=" + System.getProperty("faults.write.aggregation", "auto")),
         voterLimit);
   }
 
