@@ -60,3 +60,9 @@ Since 60bd8137 an entry of a load holds 3,400 to 5,000 listings, with four entri
 **A wrong set-up.** The first comparison slowed two of three nodes of 8 cores with a busy process on each core. 4M listings took 137 s, 146 s and over 160 s in 0.5.0, and 103 to 116 s in 4c21789a.
 In a container such a process leaves a thread of low priority a tenth of its core, not half, so that measured the two flush threads, and no merge ended in time.
 It showed that limit, and `--load-slow-nodes` now stops a node for half of the time.
+
+**The term stage is a small part.** In a later profile of one node with entries of several thousand listings, it took 7% of the load's CPU time, and the writer's own serial work 11%, before the final merges.
+So they bind only from about nine busy cores on, and the full-size nodes used 5.4 of their 8 for 46 µs a copy. Splitting the stage by field could gain at most a quarter there, and was not built.
+
+**A slow follower sets the end of the load in any case.** At full size it stored the log ahead of applying only until about 8 of its 24 GB were used, because `hasSpaceForUnappliedEntries` keeps 16 GiB free. Its shard then ran at its speed.
+A smaller reserve would end the acknowledgements sooner, but not that copy's work, on disks that had 0.6 GB free at their fullest. Only replacing the voter, or copying the leader's segments, would shorten that tail.

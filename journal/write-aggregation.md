@@ -37,3 +37,16 @@ Counted in the simulation, with 160 nodes, 52 shards, and hops of 1 to 2 ms:
     bin/test --long 'WriteAggregationScenarioTest#aggregatorsServeOnlyAHighRate' -Dkavra.node.count=160 -Dkavra.shard.count=52 -Dkavra.bulk.size=100 -Dkavra.bulk.rate=3000
 
 Requests with batches fell from 133,500 to 36,800 a second. A bulk then took 18 ms at the median, and at most 23. The simulation does not charge for messages, so it shows no gain in latency.
+
+On real processes, 39 nodes shared 28 cores of one AMD EPYC virtual machine, with 13 shards of three copies, 200,000 listings and 150,000 updates a second in bulks of 100. Three runs alternated, each with three steps of 8 s.
+The nodes were cold and short of CPU, and loopback has no tunnel, so this shows that the route works under stress, and little about its gain at full size. The later build has that hour's other changes too.
+
+| | 3607fa6d | 9463e486 |
+|---|---|---|
+| Write p50, ms | 89 to 168 | 54 to 136 |
+| Write p99, ms | 249 to 586 | 173 to 381 |
+| CPU for an update, µs | 134 to 149 | 129 to 143 |
+
+A single batch took longer there, 48 to 80 ms against 29 to 37, because it waits for the slowest shard of its request and for an aggregator with under one core. Its bulk waits for that shard anyway.
+
+`RandomRun` passes with aggregators forced, and so did `FaultToleranceIT` with 20 faults (`-Dfaults.write.aggregation=always`).

@@ -80,7 +80,7 @@ On 40 machines, one end of such a message took 33 µs in the node, and we assume
 
 | Option | Verdict |
 |---|---|
-| Relays that each collect the batches of seven shards | Not built. It saves about 2% of the CPU, for two more hops on machines that stall. |
+| Relays that each collect the batches of seven shards | Not built at first, for saving only 2% of the CPU. [That estimate was wrong](write-aggregation.md). |
 | Batches travel in the searches' frames | Not built. A frame goes to any replica and waits for its tick, and writes would share the searches' event loop, which they now avoid. |
 | Entries 5 ms apart in a wide cluster, not 10 | Not built. It takes 5 ms from a bulk, for about 1% of the CPU. |
 
