@@ -34,7 +34,7 @@ enum DeliberateBug {
   ACTIVATE_BEFORE_THE_FENCE_IS_QUORUM_APPLIED(
       new Edit(
           "cluster.move.MoveDriver",
-          "continueAfter(sourceSteps.submitStep(new ShardCommand.Fence(move)),",
+          "continueAfterStep(sourceSteps.submitStep(new ShardCommand.Fence(move)),",
           "sourceSteps.submitStep(new ShardCommand.Fence(move)); continueAfter("
               + "CompletableFuture.completedFuture(new CommandResult.SourceState(MovePhase.CUTTING_OVER)),")),
   RECLAIM_WITHOUT_THE_TARGETS_ABORT(
