@@ -33,7 +33,6 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -51,7 +50,7 @@ import picocli.CommandLine.Spec;
     description =
         "Measures the recall and CPU time of vector search in one shard engine, and in Lucene.")
 public final class VectorBenchCommand implements Callable<Integer> {
-  private static final List<Integer> K_VALUES = List.of(10, 100);
+
   private static final double TARGET_RECALL = 0.95;
   private static final int MAX_EFFORT = 10_000;
   private static final double EFFORT_GROWTH = 1.41;
@@ -100,6 +99,12 @@ public final class VectorBenchCommand implements Callable<Integer> {
       description = "The formats to compare with: ${COMPLETION-CANDIDATES}.")
   private List<LuceneGraph.Format> luceneFormats = List.of();
 
+  @Option(names = "--filters", split = ",", description = "The filters to measure.")
+  private List<VectorFilter> filters = List.of(VectorFilter.values());
+
+  @Option(names = "--k", split = ",", description = "The numbers of neighbors, up to 100.")
+  private List<Integer> neighborCounts = List.of(10, 100);
+
   private record Case(VectorFilter filter, int k) {}
 
   private record Result(double recall, double micros, String setting) {}
@@ -123,8 +128,8 @@ public final class VectorBenchCommand implements Callable<Integer> {
       return new Result(recall, (double) nanos / 1e3 / queries.size(), setting);
     }
 
-    void warmUp(Function<Case, Function<float[], int[]>> searches) {
-      List<Function<float[], int[]>> all = listCases().stream().map(searches).toList();
+    void warmUp(List<Case> cases, Function<Case, Function<float[], int[]>> searches) {
+      List<Function<float[], int[]>> all = cases.stream().map(searches).toList();
       long endNanos = getCpuNanos() + WARM_UP_TIME.toNanos();
       for (int i = 0; getCpuNanos() < endNanos; i++) {
         var _ = all.get(i % all.size()).apply(corpus.getQuery(i));
@@ -205,7 +210,7 @@ public final class VectorBenchCommand implements Callable<Integer> {
 
   private void printDefinedRecall(Judge judge, Codebook codebook) {
     printLine("%-7s %10s %10s", "filter", "recall@10", "recall@100");
-    for (VectorFilter filter : VectorFilter.values()) {
+    for (VectorFilter filter : filters) {
       List<int[]> results =
           IntStream.range(0, queryCount)
               .parallel()
@@ -234,7 +239,7 @@ public final class VectorBenchCommand implements Callable<Integer> {
           "An insert from floats: %.1f us for its row, cells and entries",
           measureEncodingMicros(judge.corpus, codebook));
       printLine("Leaves: %s", shard.prepareSearches());
-      judge.warmUp(measured -> shard.createSearch(measured.filter, measured.k));
+      judge.warmUp(listCases(), measured -> shard.createSearch(measured.filter, measured.k));
       return Maps.toMap(
           listCases(),
           measured ->
@@ -287,6 +292,7 @@ public final class VectorBenchCommand implements Callable<Integer> {
     }
     try (LuceneGraph graph = new LuceneGraph(path, format)) {
       judge.warmUp(
+          listCases(),
           measured ->
               graph.createSearch(measured.filter, measured.k, measured.k, measured.k == 10));
       for (Case measured : listCases()) {
@@ -327,9 +333,9 @@ public final class VectorBenchCommand implements Callable<Integer> {
     }
   }
 
-  private static List<Case> listCases() {
-    return Stream.of(VectorFilter.values())
-        .flatMap(filter -> K_VALUES.stream().map(k -> new Case(filter, k)))
+  private List<Case> listCases() {
+    return filters.stream()
+        .flatMap(filter -> neighborCounts.stream().map(k -> new Case(filter, k)))
         .toList();
   }
 
