@@ -180,9 +180,11 @@ public final class BufferedVectors {
 
     @Override
     public long touchRow(int row) {
-      long sum = 0;
-      for (int offset = 0; offset < format.getRowBytes(); offset += 2 * Prefetch.LINE_BYTES) {
-        sum += pages[row / PAGE_ROW_COUNT][getOffset(row) + offset];
+      byte[] page = pages[row / PAGE_ROW_COUNT];
+      int start = getOffset(row);
+      long sum = page[start + format.getRowBytes() - 1];
+      for (int offset = 0; offset < format.getRowBytes(); offset += Prefetch.LINE_BYTES) {
+        sum += page[start + offset];
       }
       return sum;
     }

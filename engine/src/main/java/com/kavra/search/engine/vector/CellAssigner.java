@@ -91,6 +91,11 @@ public final class CellAssigner {
   /** Returns the squared distance of {@code vector} to its first cell. */
   public float measureDistortion(DecodedRow vector) {
     var _ = findFirstCell(vector);
+    return getLastDistortion();
+  }
+
+  /** Returns {@link #measureDistortion} of the last vector. */
+  float getLastDistortion() {
     return -nearestProximity;
   }
 

@@ -22,8 +22,8 @@ public interface CellIndex {
   default void assignPendingRows(int rowLimit) {}
 
   /**
-   * Adds at least the rows below {@code rowLimit} whose cap in a cell of {@code probes} reaches
-   * {@code threshold}, with at least that cap.
+   * Adds the rows below {@code rowLimit} whose cap in a cell of {@code probes} reaches {@code
+   * threshold}, with that cap.
    */
   void collectRows(
       CellRanking ranking,

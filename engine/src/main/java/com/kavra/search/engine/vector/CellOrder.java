@@ -5,8 +5,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cells of a codebook by the bounds of their centroids' similarities to one query. It scans the
- * codebook only when it has no {@link CellRoute}, or needs more than that has. Not thread-safe.
+ * The cells of a codebook by the shifted bounds of their centroids' similarities to one query. It
+ * scans the codebook only when it has no {@link CellRoute}, or needs more than that has. Not
+ * thread-safe.
  */
 final class CellOrder {
   private static final float MARGIN_DEVIATIONS = 0.5f;
@@ -16,6 +17,7 @@ final class CellOrder {
   private final Codebook codebook;
   private final DecodedRow query;
   private final EntryEstimator estimator;
+  private final CellLimits limits;
 
   /** The first cell of a row that equals the query. It has no limit, so a vector finds itself. */
   private final int ownCell;
@@ -37,7 +39,13 @@ final class CellOrder {
 
   /** Starts from {@code route}. {@code estimator} has the query, and may be used by others too. */
   CellOrder(Codebook codebook, DecodedRow query, EntryEstimator estimator, CellRoute route) {
-    this(codebook, query, estimator, route.ownCell(), new float[codebook.getParents().getCount()]);
+    this(
+        codebook,
+        query,
+        estimator,
+        route.limits(),
+        route.ownCell(),
+        new float[codebook.getParents().getCount()]);
     Arrays.fill(parentCosines, Float.NaN);
     for (int i = 0; i < route.cells().length; i++) {
       selection.add(route.bounds()[i], route.cells()[i]);
@@ -48,8 +56,10 @@ final class CellOrder {
       Codebook codebook,
       DecodedRow query,
       EntryEstimator estimator,
+      CellLimits limits,
       int ownCell,
       float[] parentCosines) {
+    this.limits = limits;
     this.codebook = codebook;
     this.query = query;
     this.estimator = estimator;
@@ -58,7 +68,7 @@ final class CellOrder {
   }
 
   /** Returns the route with the first {@code count} cells. None may have been taken. */
-  CellRoute createRoute(int count, float intercept) {
+  CellRoute createRoute(int count) {
     selectCells(count);
     int[] cells = new int[selection.getSize()];
     float[] cellBounds = new float[cells.length];
@@ -66,7 +76,7 @@ final class CellOrder {
       cells[i] = selection.getNumber(i);
       cellBounds[i] = selection.getScore(i);
     }
-    return new CellRoute(ownCell, intercept, cells, cellBounds);
+    return new CellRoute(ownCell, limits, cells, cellBounds);
   }
 
   int getOwnCell() {
@@ -110,6 +120,10 @@ final class CellOrder {
                 estimator,
                 result);
       }
+      float[] radii = codebook.getExcessRadii();
+      for (int cell = 0; cell < result.length; cell++) {
+        result[cell] = limits.shiftSimilarity(result[cell], radii[cell]);
+      }
       result[ownCell] = Float.POSITIVE_INFINITY;
       bounds = result;
     }
@@ -124,7 +138,9 @@ final class CellOrder {
     setParent(codebook.findParent(cell));
     return cell == ownCell
         ? Float.POSITIVE_INFINITY
-        : codebook.getCellEntries().computeBound(cell, estimator);
+        : limits.shiftSimilarity(
+            codebook.getCellEntries().computeBound(cell, estimator),
+            codebook.getExcessRadii()[cell]);
   }
 
   private void setParent(int parent) {

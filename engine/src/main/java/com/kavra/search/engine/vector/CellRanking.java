@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cells of a codebook for one query, best first.
  *
- * <p>Each cell has a <em>limit</em>: a similarity that its vectors rarely exceed. It is a linear
- * function of the centroid's similarity, or of that centroid's bound if that is lower. Each entry
- * has a <em>cap</em>, the lower of its own bound and the limit of its cell. A row ranks by its
- * similarity, or by the higher of its two caps if that is lower. The rank therefore depends on no
- * other row, and a search that skips the cells and entries under its threshold finds exactly the
- * best ranks, in any order of work and on any division of the rows. The constants here decide
- * answers, so they are a format. See journal/vector-search.md. Not thread-safe.
+ * <p>Each cell has a <em>limit</em>: a similarity that its vectors rarely exceed. {@link
+ * CellLimits} computes it from the centroid's similarity, or from that centroid's bound if that is
+ * lower. Each entry has a <em>cap</em>, the lower of its own bound and the limit of its cell. A row
+ * ranks by its similarity, or by the higher of its two caps if that is lower. The rank therefore
+ * depends on no other row, and a search that skips the cells and entries under its threshold finds
+ * exactly the best ranks, in any order of work and on any division of the rows. The constants here
+ * decide answers, so they are a format. See journal/vector-search.md. Not thread-safe.
  */
 public final class CellRanking {
   /** The margin of a bound. A row is demoted only if the errors of both its entries are higher. */
@@ -29,11 +29,7 @@ public final class CellRanking {
   private final int[] entry;
   private final CellAssigner assigner;
   private final CellOrder order;
-  private final float gain;
-  private float intercept;
-
-  /** The similarity that a calibrated offset of 1 stands for. Unknown with a route. */
-  private float offsetUnit;
+  private final CellLimits limits;
 
   public CellRanking(Codebook codebook, DecodedRow query) {
     this(codebook, query, /* route= */ null);
@@ -45,7 +41,7 @@ public final class CellRanking {
     this.query = query;
     RowFormat format = codebook.getFormat();
     space = format.getSpace().type();
-    gain = codebook.getCalibration().gain();
+
     candidate = new DecodedRow(format);
     entry = new int[EntryEncoder.countWords(format)];
     assigner = new CellAssigner(codebook);
@@ -54,11 +50,11 @@ public final class CellRanking {
     if (route == null) {
       int ownCell = assigner.findFirstCell(query);
       float[] parentCosines = assigner.copyParentCosines();
-      order = new CellOrder(codebook, query, estimator, ownCell, parentCosines);
-      computeIntercept(parentCosines);
+      limits = CellLimits.create(codebook, query, parentCosines);
+      order = new CellOrder(codebook, query, estimator, limits, ownCell, parentCosines);
     } else {
       order = new CellOrder(codebook, query, estimator, route);
-      intercept = route.intercept();
+      limits = route.limits();
     }
   }
 
@@ -66,7 +62,7 @@ public final class CellRanking {
   public static CellRoute createRoute(Codebook codebook, byte[] row, int cellCount) {
     CellRanking ranking =
         new CellRanking(codebook, new DecodedRow(codebook.getFormat()).setRow(row, 0));
-    return ranking.order.createRoute(cellCount, ranking.intercept);
+    return ranking.order.createRoute(cellCount);
   }
 
   /** A cell that a search reads, with the cosine of its centroid to the query. */
@@ -84,7 +80,7 @@ public final class CellRanking {
   /** Returns whether no cell that was not taken has a limit that reaches {@code threshold}. */
   public boolean isExhausted(float threshold) {
     return order.getTakenCount() == codebook.getCellCount()
-        || toLimit(order.peekBound()) < threshold;
+        || limits.toLimit(order.peekBound()) < threshold;
   }
 
   /**
@@ -114,7 +110,7 @@ public final class CellRanking {
   /** Returns a value that no cap of a row in the cells {@code pair} exceeds. */
   public float computeMaxCap(long pair) {
     float[] bounds = order.getBounds();
-    return toLimit(
+    return limits.toLimit(
         Math.max(bounds[CellPair.getFirstCell(pair)], bounds[CellPair.getSecondCell(pair)]));
   }
 
@@ -162,7 +158,7 @@ public final class CellRanking {
             createProbe(CellPair.getFirstCell(pair)).limit,
             createProbe(CellPair.getSecondCell(pair)).limit);
     return codebook.getCalibration().offset()
-        + (limit - actual) / Math.max(Float.MIN_NORMAL, offsetUnit);
+        + (limit - actual) / Math.max(Float.MIN_NORMAL, limits.offsetUnit());
   }
 
   private float computeCap(int cell) {
@@ -180,40 +176,14 @@ public final class CellRanking {
     Centroids cells = codebook.getCells();
     float cosine = cells.computeCosine(query, cell);
     float similarity =
-        Math.min(centroidBound, query.toSimilarity(space, cosine, cells.getNorm(cell)));
+        Math.min(
+            centroidBound,
+            limits.shiftSimilarity(
+                query.toSimilarity(space, cosine, cells.getNorm(cell)),
+                codebook.getExcessRadii()[cell]));
     return new Probe(
-        cell, cosine, cell == order.getOwnCell() ? Float.POSITIVE_INFINITY : toLimit(similarity));
-  }
-
-  private float toLimit(float centroidSimilarity) {
-    return centroidSimilarity * gain + intercept;
-  }
-
-  /** The mean similarity of the parents is the origin of the limits, in any space. */
-  private void computeIntercept(float[] parentCosines) {
-    Centroids parents = codebook.getParents();
-    double sum = 0;
-    double normSum = 0;
-    for (int parent = 0; parent < parents.getCount(); parent++) {
-      int start = codebook.getParentStart(parent);
-      int end = codebook.getParentStart(parent + 1);
-      double similarity = query.toSimilarity(space, parentCosines[parent], parents.getNorm(parent));
-      sum += similarity * (end - start);
-      normSum += parents.getNorm(parent) * (end - start);
-    }
-    double mean = sum / codebook.getCellCount();
-    // The distance from the mean to the similarity of a row that has the query's direction.
-    double range =
-        space == SpaceType.L2 ? -mean : query.getNorm() * normSum / codebook.getCellCount() - mean;
-    Codebook.Calibration calibration = codebook.getCalibration();
-    // Rows that differ mainly in their norms have almost no such range.
-    offsetUnit =
-        (float)
-            Math.max(
-                range,
-                space == SpaceType.INNERPRODUCT
-                    ? query.getNorm() * Math.sqrt(calibration.distortion())
-                    : 0);
-    intercept = (float) (mean - gain * mean + calibration.offset() * offsetUnit);
+        cell,
+        cosine,
+        cell == order.getOwnCell() ? Float.POSITIVE_INFINITY : limits.toLimit(similarity));
   }
 }

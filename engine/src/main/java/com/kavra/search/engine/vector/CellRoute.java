@@ -9,18 +9,22 @@ import com.kavra.search.model.codec.Codec;
  * the codebook only if it needs further cells. It changes no answer.
  *
  * @param ownCell the cell without a limit
- * @param intercept turns the bound of a centroid into the limit of its cell, with the codebook's
- *     gain
  * @param cells in ascending order of their {@code bounds}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record CellRoute(int ownCell, float intercept, int[] cells, float[] bounds) {
+public record CellRoute(int ownCell, CellLimits limits, int[] cells, float[] bounds) {
   public static final Codec<CellRoute> CODEC =
       Codec.of(CellRoute::writeRoute, CellRoute::readRoute);
 
   private static void writeRoute(BinaryWriter writer, CellRoute route) {
     int count = Math.min(route.cells.length, route.bounds.length);
-    writer.writeVarInt(route.ownCell).writeFloat(route.intercept).writeVarInt(count);
+    writer
+        .writeVarInt(route.ownCell)
+        .writeFloat(route.limits.gain())
+        .writeFloat(route.limits.intercept())
+        .writeFloat(route.limits.offsetUnit())
+        .writeFloat(route.limits.radiusWeight())
+        .writeVarInt(count);
     for (int i = 0; i < count; i++) {
       writer.writeVarInt(route.cells[i]).writeFloat(route.bounds[i]);
     }
@@ -28,13 +32,15 @@ public record CellRoute(int ownCell, float intercept, int[] cells, float[] bound
 
   private static CellRoute readRoute(BinaryReader reader) {
     int ownCell = reader.readVarInt();
-    float intercept = reader.readFloat();
+    CellLimits limits =
+        new CellLimits(
+            reader.readFloat(), reader.readFloat(), reader.readFloat(), reader.readFloat());
     int[] cells = new int[reader.readVarInt()];
     float[] bounds = new float[cells.length];
     for (int i = 0; i < cells.length; i++) {
       cells[i] = reader.readVarInt();
       bounds[i] = reader.readFloat();
     }
-    return new CellRoute(ownCell, intercept, cells, bounds);
+    return new CellRoute(ownCell, limits, cells, bounds);
   }
 }

@@ -40,6 +40,9 @@ public final class Codebook {
   /** The first cell of each parent, and then the number of cells. */
   private final int[] parentStarts;
 
+  /** By cell, how much further its rows are from its centroid than in the mean cell. */
+  private final float[] excessRadii;
+
   private final Calibration calibration;
   private final EntryTable cellEntries;
   private final Supplier<Long> id = Suppliers.memoize(() -> ModelIds.computeId(encode()));
@@ -49,7 +52,9 @@ public final class Codebook {
       Centroids parents,
       Centroids cells,
       int[] parentStarts,
+      float[] excessRadii,
       Calibration calibration) {
+    this.excessRadii = excessRadii;
     this.format = format;
     this.parents = parents;
     this.cells = cells;
@@ -89,7 +94,9 @@ public final class Codebook {
       Centroids cells = new Centroids(format, parentStarts[parentStarts.length - 1]);
       input.readBytes(parents.getRows(), 0, parents.getRows().length);
       input.readBytes(cells.getRows(), 0, cells.getRows().length);
-      return new Codebook(format, parents, cells, parentStarts, calibration);
+      float[] excessRadii = new float[cells.getCount()];
+      input.readFloats(excessRadii, 0, excessRadii.length);
+      return new Codebook(format, parents, cells, parentStarts, excessRadii, calibration);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -111,6 +118,9 @@ public final class Codebook {
     Arrays.stream(parentStarts).forEach(output::writeInt);
     output.writeBytes(parents.getRows());
     output.writeBytes(cells.getRows());
+    for (float radius : excessRadii) {
+      output.writeInt(Float.floatToRawIntBits(radius));
+    }
     return output.toArrayCopy();
   }
 
@@ -132,7 +142,10 @@ public final class Codebook {
   }
 
   public long getMemoryBytes() {
-    return parents.getRows().length + cells.getRows().length + cellEntries.blocks().byteSize();
+    return parents.getRows().length
+        + cells.getRows().length
+        + (long) Float.BYTES * excessRadii.length
+        + cellEntries.blocks().byteSize();
   }
 
   /** Sets {@code entry} to that of {@code vector} in {@code cell}. */
@@ -141,7 +154,15 @@ public final class Codebook {
   }
 
   Codebook withCalibration(Calibration newCalibration) {
-    return new Codebook(format, parents, cells, parentStarts, newCalibration);
+    return new Codebook(format, parents, cells, parentStarts, excessRadii, newCalibration);
+  }
+
+  Codebook withExcessRadii(float[] radii) {
+    return new Codebook(format, parents, cells, parentStarts, radii, calibration);
+  }
+
+  float[] getExcessRadii() {
+    return excessRadii;
   }
 
   Centroids getParents() {

@@ -10,7 +10,7 @@ import java.util.List;
  * without clusters therefore get slow searches, and not a low recall. Used once.
  */
 public final class CodebookCalibrator {
-  static final float GAIN = 1.2f;
+  static final float GAIN = 1.1f;
 
   /** The share of the neighbors that their cells' limits admit. */
   private static final double TARGET_RECALL = 0.98;
@@ -21,7 +21,7 @@ public final class CodebookCalibrator {
   private static final double DRIFT_STANDARD_ERRORS = 4;
 
   /** Real queries are further from the centroids than documents are, and need this much. */
-  private static final double MIN_OFFSET = 0.08;
+  private static final double MIN_OFFSET = 0.11;
 
   /** Keeps the limits finite. */
   private static final double MAX_OFFSET = 1000;

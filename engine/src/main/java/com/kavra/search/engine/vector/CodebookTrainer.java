@@ -100,7 +100,34 @@ public final class CodebookTrainer {
           groupRows(allRows, cellCount, new CellAssigner(codebook)::findFirstCell));
       codebook = groupCells(parents, codebook.getCells());
     }
-    return codebook;
+    return codebook.withExcessRadii(measureExcessRadii(codebook));
+  }
+
+  /** A cell's radius counts one further row at the mean distance, since it may have only a few. */
+  private float[] measureExcessRadii(Codebook codebook) {
+    CellAssigner assigner = new CellAssigner(codebook);
+    double[] radii = new double[codebook.getCellCount()];
+    int[] rowCounts = new int[radii.length];
+    double distortionSum = 0;
+    for (byte[] row : sample) {
+      cancellationCheck.run();
+      int cell = assigner.findFirstCell(vector.setRow(row, 0));
+      double distortion = Math.max(0, assigner.getLastDistortion());
+      radii[cell] += distortion;
+      rowCounts[cell]++;
+      distortionSum += distortion;
+    }
+    double radiusSum = 0;
+    for (int cell = 0; cell < radii.length; cell++) {
+      radii[cell] =
+          Math.sqrt((radii[cell] + distortionSum / sample.size()) / (rowCounts[cell] + 1));
+      radiusSum += radii[cell];
+    }
+    float[] excessRadii = new float[radii.length];
+    for (int cell = 0; cell < radii.length; cell++) {
+      excessRadii[cell] = (float) (radii[cell] - radiusSum / radii.length);
+    }
+    return excessRadii;
   }
 
   private Centroids runKMeans(int[] members, int count, int iterationCount) {
@@ -174,6 +201,7 @@ public final class CodebookTrainer {
         usedParents,
         sortedCells,
         starts,
+        new float[cells.getCount()],
         new Codebook.Calibration(0, 0, CodebookCalibrator.GAIN, 0));
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * they are stored, and replicas must agree on them.
  */
 final class VectorBitsTest {
-  private static final long EXPECTED_DIGEST = 8801788386333305057L;
+  private static final long EXPECTED_DIGEST = -4340186944748196605L;
 
   @ParameterizedTest
   @CsvSource({

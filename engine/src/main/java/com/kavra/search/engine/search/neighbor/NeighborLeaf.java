@@ -66,6 +66,7 @@ final class NeighborLeaf {
   private float enumerationNanos = Float.NaN;
   private double density;
   private boolean isDensitySampled;
+  private boolean hasExactCaps = true;
 
   // The probed rows that were tested against the filter, and those that passed.
   private int testedCount;
@@ -116,6 +117,11 @@ final class NeighborLeaf {
 
   boolean hasMatches() {
     return documents != Matcher.NONE && rowLimit > 0;
+  }
+
+  /** Returns whether this leaf has added only candidates whose score is the cap of an entry. */
+  boolean hasExactCaps() {
+    return hasExactCaps;
   }
 
   boolean hasIndexedRows() {
@@ -327,6 +333,7 @@ final class NeighborLeaf {
   }
 
   private void scanMatches(int firstDocument, BatchConsumer consumer, Runnable stepListener) {
+    hasExactCaps = false;
     StepCursor cursor =
         new StepCursor(leaf.getMaxDocument(), BlockSet.ALL, BlockSet.getBlock(firstDocument));
     while (cursor.hasMore()) {

@@ -66,7 +66,10 @@ public final class NeighborSearch {
    */
   private final ScoredList candidates = new ScoredList();
 
-  /** The matches of one batch that reach the threshold, with their similarities. */
+  /**
+   * The matches of one batch that reach the threshold, with their similarities. The number of one
+   * whose rank is known to be its similarity is complemented.
+   */
   private final ScoredList similar = new ScoredList();
 
   /** The compared documents that have cells. Each has at least two entries. */
@@ -182,23 +185,26 @@ public final class NeighborSearch {
    */
   private void compareBatch(int start, boolean skipsVisited) {
     int[] numbers = new int[PREFETCH_COUNT];
+    float[] caps = new float[PREFETCH_COUNT];
     for (int index = start; index < candidates.getSize(); ) {
       int count = 0;
       for (; count < PREFETCH_COUNT && index < candidates.getSize(); index++) {
         numbers[count] = candidates.getNumber(index);
+        caps[count] = candidates.getScore(index);
         count += !skipsVisited || visited.add(numbers[count]) ? 1 : 0;
       }
-      compareDocuments(numbers, count);
+      compareDocuments(numbers, caps, count);
     }
     candidates.truncate(start);
     similar.sortFrom(0);
     for (int i = similar.getSize() - 1; i >= 0 && similar.getScore(i) >= threshold; i--) {
-      rankDocument(similar.getNumber(i), similar.getScore(i));
+      int number = similar.getNumber(i);
+      rankDocument(Math.max(number, ~number), similar.getScore(i), /* mayBeCapped= */ number >= 0);
     }
     similar.truncate(0);
   }
 
-  private void compareDocuments(int[] numbers, int count) {
+  private void compareDocuments(int[] numbers, float[] caps, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       NeighborLeaf leaf = findLeaf(numbers[i]);
@@ -210,16 +216,17 @@ public final class NeighborSearch {
       NeighborLeaf leaf = findLeaf(numbers[i]);
       float similarity = leaf.computeSimilarity(numbers[i] - leaf.getDocumentBase());
       if (similarity >= threshold) {
-        similar.add(similarity, numbers[i]);
+        similar.add(
+            similarity, leaf.hasExactCaps() && caps[i] >= similarity ? ~numbers[i] : numbers[i]);
       }
     }
   }
 
-  private void rankDocument(int number, float similarity) {
+  private void rankDocument(int number, float similarity, boolean mayBeCapped) {
     NeighborLeaf leaf = findLeaf(number);
     int document = number - leaf.getDocumentBase();
     Ranked ranked = new Ranked(similarity, leaf.getIdHash(document), leaf, document);
-    if (ranking != null && isCompetitive(ranked)) {
+    if (mayBeCapped && ranking != null && isCompetitive(ranked)) {
 
       ranked =
           new Ranked(
