@@ -12,6 +12,8 @@ import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -186,6 +188,15 @@ public final class LeafContext {
   /** Returns a new context of another leaf of the snapshot, for its optional values only. */
   public LeafContext openSibling(int siblingIndex) {
     return session.openLeaf(siblingIndex);
+  }
+
+  /** Calls {@code supplier} on a background thread, or on this one if the cache has none. */
+  public <T> CompletableFuture<T> supplyInBackground(Supplier<T> supplier) {
+    try {
+      return CompletableFuture.supplyAsync(supplier, session.getCache().getBuildExecutor());
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.completedFuture(supplier.get());
+    }
   }
 
   public EngineSnapshot getSnapshot() {

@@ -15,6 +15,7 @@ import com.kavra.search.engine.search.cache.LeafKey;
 import com.kavra.search.engine.search.cache.LeafValue;
 import com.kavra.search.scheduler.CurrentTask;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -153,7 +154,9 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
         + ((long) termStarts.length + listNodes.length) * Integer.BYTES;
   }
 
-  /** Copies stored ordinals into arrays of their final size, which its first step allocates. */
+  /**
+   * Copies stored ordinals into arrays of their final size, and waits for no allocation of those.
+   */
   static final class Copier implements StepwiseBuilder<KeywordOrdinals> {
     private static final int TERMS_PER_STEP = 512;
     private static final int DOCUMENTS_PER_STEP = 8192;
@@ -163,14 +166,26 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
 
     private final StoredOrdinals stored;
     private final TermIterator terms;
-    private @Nullable KeywordOrdinals copy;
+    private final CompletableFuture<KeywordOrdinals> allocation;
     private int nextOrdinal;
     private int nextDocument;
     private int nextListIndex;
 
-    Copier(StoredOrdinals stored) {
+    /** {@code allocation} has the result of {@link #allocateArrays}. */
+    Copier(StoredOrdinals stored, CompletableFuture<KeywordOrdinals> allocation) {
+      this.allocation = allocation;
       this.stored = stored;
       this.terms = stored.getField().openIterator();
+    }
+
+    /** Clearing the entries of 38M documents takes up to 100 ms. */
+    static KeywordOrdinals allocateArrays(StoredOrdinals stored) {
+      StoredOrdinals.Counts counts = stored.getCounts();
+      return new KeywordOrdinals(
+          new byte[counts.termByteCount()],
+          new int[stored.getField().getTermCount() + 1],
+          PackedEntries.createUnreserved(counts.maxDocument(), getMaxEntry(stored)),
+          new int[getListLength(counts)]);
     }
 
     static long computeMemoryBytes(StoredOrdinals stored) {
@@ -191,14 +206,10 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
     @Override
     public @Nullable KeywordOrdinals advance(Scratch scratch) {
       StoredOrdinals.Counts counts = stored.getCounts();
-      if (copy == null) {
-        copy =
-            new KeywordOrdinals(
-                new byte[counts.termByteCount()],
-                new int[stored.getField().getTermCount() + 1],
-                PackedEntries.createUnreserved(counts.maxDocument(), getMaxEntry(stored)),
-                new int[getListLength(counts)]);
+      if (!allocation.isDone()) {
+        return null;
       }
+      KeywordOrdinals copy = allocation.join();
       if (nextOrdinal < copy.getTermCount()) {
         copyTerms(copy);
       } else if (counts.isMultiValued()) {

@@ -36,13 +36,20 @@ public record MappedOrdinals(StoredOrdinals stored) implements TermOrdinals {
   /** A copy has an entry for every document, so that of a sparse field takes only idle capacity. */
   private static void startCopy(LeafContext context, CopyKey key, StoredOrdinals stored) {
     long byteCount = KeywordOrdinals.Copier.computeMemoryBytes(stored);
-    GradualValue<KeywordOrdinals> copy =
-        new GradualValue<>(new KeywordOrdinals.Copier(stored), byteCount);
     if (!stored.getCounts().isSparse() && context.hasRoomForBuiltValue(byteCount)) {
-      context.putBuiltValue(key, copy);
+      context.putBuiltValue(key, createCopy(context, stored, byteCount));
     } else if (context.hasSpareCapacity(key, byteCount)) {
-      context.putOptionalValue(key, copy);
+      context.putOptionalValue(key, createCopy(context, stored, byteCount));
     }
+  }
+
+  private static GradualValue<KeywordOrdinals> createCopy(
+      LeafContext context, StoredOrdinals stored, long byteCount) {
+    return new GradualValue<>(
+        new KeywordOrdinals.Copier(
+            stored,
+            context.supplyInBackground(() -> KeywordOrdinals.Copier.allocateArrays(stored))),
+        byteCount);
   }
 
   @Override
