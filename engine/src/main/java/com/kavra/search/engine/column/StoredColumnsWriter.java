@@ -251,34 +251,36 @@ public final class StoredColumnsWriter {
     @Override
     public boolean visitCandidate(MergeInputs.Source source, int oldDocument, int document) {
       countStep();
-      switch (source.findValues(oldDocument)) {
-        case UpdatedValues.Single(long value, int literalFormat) -> {
-          if (literalFormat == MutableColumn.UNCHANGED) {
-            documents.set(document);
-            visitValue(0, value);
-          } else {
-            updatedFlatCount++;
-          }
-          return level == null && ++documentCount < documentLimit;
-        }
-        case UpdatedValues.Multiple multiple -> {
-          documents.set(document);
-          if (level == null) {
-            for (long value : multiple.values()) {
-              visitValue(0, value);
-            }
-          } else {
-            ElementValues.visitValues(multiple.values(), this);
-          }
-          return valueCount <= MAX_VALUE_COUNT
-              && (level == null
-                  ? ++documentCount < documentLimit
-                  : lastElement < level.starts.countElements(document));
-        }
-        case null, default -> {
-          return true;
-        }
+      return switch (source.findValues(oldDocument)) {
+        case UpdatedValues.Single single -> addFlatValue(document, single);
+        case UpdatedValues.Multiple multiple -> addList(document, multiple.values());
+        case null, default -> true;
+      };
+    }
+
+    private boolean addFlatValue(int document, UpdatedValues.Single single) {
+      if (single.literalFormat() == MutableColumn.UNCHANGED) {
+        documents.set(document);
+        visitValue(0, single.value());
+      } else {
+        updatedFlatCount++;
       }
+      return level == null && ++documentCount < documentLimit;
+    }
+
+    private boolean addList(int document, long[] values) {
+      documents.set(document);
+      if (level == null) {
+        for (long value : values) {
+          visitValue(0, value);
+        }
+      } else {
+        ElementValues.visitValues(values, this);
+      }
+      return valueCount <= MAX_VALUE_COUNT
+          && (level == null
+              ? ++documentCount < documentLimit
+              : lastElement < level.starts.countElements(document));
     }
 
     @Override

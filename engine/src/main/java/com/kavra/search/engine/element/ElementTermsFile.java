@@ -34,7 +34,7 @@ public final class ElementTermsFile {
   /** The heap of a term's description, without its bytes. */
   private static final int TERM_BYTES = 256;
 
-  record Key(int fieldOrdinal, BytesRef term) {}
+  record FieldTerm(int fieldOrdinal, BytesRef term) {}
 
   /** Locates a set of {@code size} elements. */
   record SetLocation(long offset, long end, int size) {
@@ -57,7 +57,7 @@ public final class ElementTermsFile {
    * @param maxSaturation the highest of any element, if fields had {@code averageLength}
    */
   record Description(
-      Key key,
+      FieldTerm key,
       int elementCount,
       SetLocation elements,
       SetLocation repeating,
@@ -84,7 +84,7 @@ public final class ElementTermsFile {
       BytesRef term = new BytesRef();
       input.readBytes(term);
       return new Description(
-          new Key(fieldOrdinal, BytesRef.deepCopyOf(term)),
+          new FieldTerm(fieldOrdinal, BytesRef.deepCopyOf(term)),
           input.readVarInt(),
           SetLocation.readFrom(input),
           SetLocation.readFrom(input),
@@ -97,7 +97,7 @@ public final class ElementTermsFile {
   }
 
   private final CheckedFile file;
-  private final Map<Key, Description> descriptions = new HashMap<>();
+  private final Map<FieldTerm, Description> descriptions = new HashMap<>();
   private final long memoryBytes;
 
   private ElementTermsFile(CheckedFile file) {
@@ -122,7 +122,7 @@ public final class ElementTermsFile {
 
   /** Returns postings without positions, or null if {@code term} is absent or not frequent. */
   public @Nullable TermPostings findPostings(int fieldOrdinal, BytesRef term) {
-    Description description = descriptions.get(new Key(fieldOrdinal, term));
+    Description description = descriptions.get(new FieldTerm(fieldOrdinal, term));
     return description == null
         ? null
         : new ElementPostings(

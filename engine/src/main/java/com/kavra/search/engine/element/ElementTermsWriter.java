@@ -5,7 +5,7 @@ import com.kavra.search.engine.column.ElementValues;
 import com.kavra.search.engine.column.NumericColumn;
 import com.kavra.search.engine.column.StoredColumnsFile;
 import com.kavra.search.engine.element.ElementTermsFile.Description;
-import com.kavra.search.engine.element.ElementTermsFile.Key;
+import com.kavra.search.engine.element.ElementTermsFile.FieldTerm;
 import com.kavra.search.engine.element.ElementTermsFile.SetLocation;
 import com.kavra.search.engine.postings.Bm25;
 import com.kavra.search.engine.postings.SegmentPostings;
@@ -111,7 +111,7 @@ public final class ElementTermsWriter {
       cancellationCheck.run();
       int count = iterator.countOccurrences();
       if (count >= minCount && term.length <= MAX_TERM_BYTES) {
-        Key key = new Key(ordinal, BytesRef.deepCopyOf(term));
+        FieldTerm key = new FieldTerm(ordinal, BytesRef.deepCopyOf(term));
         TermConverter converter = new TermConverter(starts, texts, averageLength, count);
         iterator.openPostings().visitOccurrences(converter);
         descriptions.add(writeTerm(key, converter));
@@ -119,7 +119,7 @@ public final class ElementTermsWriter {
     }
   }
 
-  private Description writeTerm(Key key, TermConverter term) throws IOException {
+  private Description writeTerm(FieldTerm key, TermConverter term) throws IOException {
     if (output == null) {
       output = new CheckedOutput(directory, fileName, ElementTermsFile.FORMAT);
     }

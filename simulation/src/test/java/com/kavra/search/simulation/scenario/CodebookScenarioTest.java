@@ -180,7 +180,7 @@ final class CodebookScenarioTest {
                             routing.findShard(
                                 new PartitionId(0, scenario.cluster.getIndex().computeSlot(id)))))
                 .entrySet(),
-            Comparator.comparing(entry -> entry.getValue().size()));
+            Comparator.comparingInt(entry -> entry.getValue().size()));
     List<String> remoteIds = remote.getValue().subList(0, deletionCount);
     SimulatedNode coordinator =
         scenario.cluster.getNodes().stream()
