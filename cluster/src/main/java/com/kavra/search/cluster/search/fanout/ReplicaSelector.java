@@ -149,7 +149,9 @@ final class ReplicaSelector {
         affinityKey == COORDINATOR_AFFINITY ? roleFinder.apply(nowNanos) : null;
     // The coordinators of forwarded searches are few, so only their own ranks divide them evenly.
     int offset =
-        role == null ? computeOffset(pendingSet, affinityKey) : role.rank() + shardId.value();
+        role == null
+            ? computeOffset(pendingSet, affinityKey)
+            : computeOffset(role, shardId, replicas.size());
     boolean prefersRemote =
         hasAffinity
             && chosenPeers.isEmpty()
@@ -342,6 +344,14 @@ final class ReplicaSelector {
       case ReadOperation.NO_AFFINITY -> HashCommon.mix(tieCounter.getAndIncrement()) >>> 1;
       default -> HashCommon.mix(HashCommon.murmurHash3(affinityKey + shardNumber)) >>> 1;
     };
+  }
+
+  /**
+   * Consecutive ranks take turns among the zones. Each further round of the replicas is shifted, so
+   * that the coordinators still divide evenly after the loss of a zone.
+   */
+  static int computeOffset(ReadDispatcher.CoordinatorRole role, ShardId shardId, int replicaCount) {
+    return role.rank() + role.rank() / Math.max(1, replicaCount) + shardId.value();
   }
 
   private int countLowerIds(Iterable<NodeId> nodeIds) {

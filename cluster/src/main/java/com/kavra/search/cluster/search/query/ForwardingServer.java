@@ -8,6 +8,7 @@ import com.kavra.search.model.NodeId;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.search.ParsedSearch;
+import com.kavra.search.scheduler.InlineStep;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,13 @@ final class ForwardingServer implements ReadServer.ExternalReads {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     service.checkCredit(map, index);
+    ParsedSearch parsed =
+        InlineStep.tryCall(
+            service.getEnvironment().executor()::getMonotonicNanos,
+            () -> ParsedSearch.parse(request.json()));
+    if (parsed == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
     server
         .getJitterMeter()
         .recordForwardedSearch(service.getEnvironment().executor().getMonotonicNanos());
@@ -53,10 +61,7 @@ final class ForwardingServer implements ReadServer.ExternalReads {
         .getDispatcher()
         .recordCoordinatorRole(request.coordinatorRank(), request.coordinatorCount());
     CoordinatedSearch search =
-        new CoordinatedSearch(
-            service,
-            request,
-            ParsedSearch.parse(request.json()).withNowMillis(request.nowMillis()));
+        new CoordinatedSearch(service, request, parsed.withNowMillis(request.nowMillis()));
     CompletableFuture<SearchResponse> response =
         service.getDispatcher().runRead(TIMEOUT_MARGIN.plusMillis(request.timeoutMillis()), search);
     Key key = new Key(sender, request.requestId());
