@@ -22,7 +22,7 @@ bugs of earlier releases were. As an ordinary read, a frame gets all of those fr
 - **Sending** (`FrameBatcher`, `FrameRead`). A frame has a `ReadScope` of its own. It is sealed after all its searches began, and its barrier begins after it
   arrives, so I5 holds. Each search takes its item from the replies that the frame accepted, so it has the frame's exact cover (I6).
   The snapshots stay pinned until the last search ends. Items are encoded once for all peers. Only one in eight has its JSON, for the samples that warm other nodes up.
-- **Ids.** Request ids are multiples of 32, and the 31 ids after that of a frame name its items. So fetches, probes and releases use the
+- **Ids.** Request ids are multiples of 64, and the 63 ids after that of a frame name its items. So fetches, probes and releases use the
   existing messages, and a node registers one read for a frame.
 - **Serving** (`FrameExecution`). One barrier, snapshot, cover and reply serve the frame. Each item has its own memory account and task.
 - **Slow items** are left out of the reply and keep running. A follow-up asks for the result, and races a search of another replica like any fetch.
@@ -115,7 +115,7 @@ A reply has 3 to 5 documents for each search, so a node sends and receives about
 One document less makes 27 to 45% of the searches fetch. A threshold from the coordinator's own replica saves 30%, and costs a 54th leaf search.
 Forwarding searches to fewer coordinators adds a round trip, and gives those three times the bytes.
 
-The last rejection was probably wrong. At full size and 30,000 searches a second, 54 coordinators gave a p50 / p99 of 46 / 100 ms, and all 160 gave 86 / 301, a minute earlier and with colder caches.
+The last rejection was wrong, and [forwarding](forwarding.md) has replaced it. At full size and 30,000 searches a second, 54 coordinators gave a p50 / p99 of 46 / 100 ms, and all 160 gave 86 / 301, a minute earlier and with colder caches.
 Below about 60,000 a second, each of 160 nodes sends a frame in every tick with only a few searches in it. The guess that bytes hardly count was too simple as well: the tunnel cuts a reply into packets of 1,400 bytes.
 In profiles of 11 nodes at the peak, the leaf search was 53% of a node's CPU time and the fetch 6%. The rest of the workers' time was 16%, the transport 9.5% and the barrier's thread 3.5%.
 In [the warm run](full-size-with-frames.md) that rest was 66 µs a sub-request, so the aim of 25 is still missed. 14% of the searches had a follow-up, mostly for a deferred item.
@@ -147,7 +147,7 @@ the fetch 13%, the flat executor 7%, and merging and rendering 7%. Without HTTP 
 
 ## What remains
 
-- Follow-ups are not batched, because they are under 2% of the messages and a tick would delay them.
+
 - Pages with highlights or `from` share frames, but always fetch. Highlighting a candidate that misses the page is costly, and can fail the search.
 
 ## Tests

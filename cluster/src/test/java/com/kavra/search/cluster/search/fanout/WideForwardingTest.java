@@ -72,6 +72,22 @@ final class WideForwardingTest {
     assertThat(failure.p99Millis()).isLessThan(50);
   }
 
+  /** The watchdog alone hedges under 1%. The budget begins full, so over 5% are possible. */
+  @Test
+  void framesSpendPartOfTheBudgetOnEarlyHedges() {
+    wide.cluster.changeSettings("{\"search.coordinator_count\":1000}");
+    wide.coordinators.retainAll(List.copyOf(wide.nodes.subList(0, 1)));
+    wide.cluster.network.setMinDelay(Duration.ofMillis(1));
+    wide.cluster.network.setMaxDelay(Duration.ofMillis(3));
+    wide.cluster.network.setLateMessages(0.01, Duration.ofMillis(60));
+
+    var _ = offerLoad(BUSY_LOAD / 10, Duration.ofSeconds(2));
+
+    FanOutMetrics metrics = wide.nodes.getFirst().dispatcher.getMetrics();
+    assertThat((double) metrics.hedgedSubRequests().sum() / (double) metrics.subRequests().sum())
+        .isBetween(0.02, 0.08);
+  }
+
   @Test
   void idleNodesForwardNothing() {
     var _ = offerLoad(BUSY_LOAD / 10, Duration.ofSeconds(2));
