@@ -36,6 +36,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [The flat executor](flat-executor.md)
 - [Sorted leads, and the cost of a query on real nodes](sorted-leads.md)
 - [The forward index as a file](forward-index-file.md)
+- [Leads from signatures, and builds ahead of searches](prebuilt-leads.md)
 - [Vector search](vector-search.md), [hybrid search](hybrid-search.md)
 - [Postings format](postings-format.md)
 - [Block postings](block-postings.md)

@@ -1,6 +1,6 @@
 # The flat executor
 
-[Sorted leads](sorted-leads.md) have since replaced its sorted prefixes, and the rows are [in a file](forward-index-file.md).
+[Sorted leads](sorted-leads.md) have since replaced its sorted prefixes, the rows are [in a file](forward-index-file.md), and heap leads come [from signatures](prebuilt-leads.md).
 
 ## Problem
 

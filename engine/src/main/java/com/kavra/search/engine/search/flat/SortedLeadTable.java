@@ -5,7 +5,6 @@ import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.column.UpdateLog;
 import com.kavra.search.engine.forward.TokenRows;
 import com.kavra.search.engine.postings.file.PackedInts;
-import com.kavra.search.engine.search.cache.BackgroundBuild;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.flat.SegmentField.Priority;
 import com.kavra.search.engine.search.flat.SortedLeadBuilder.Coverage;
@@ -52,14 +51,6 @@ final class SortedLeadTable {
   /** Bounds the time that a search holds the lock. */
   private static final int MAX_BATCHES_PER_SEARCH = 2;
 
-  /**
-   * The terms with at least one in this many documents of the leaf are sorted ahead of searches.
-   */
-  private static final int INVERSE_PREBUILT_SHARE = 1024;
-
-  /** The searches in one direction that lack a sorted lead before those are built. */
-  private static final int PREBUILD_MISS_COUNT = 32;
-
   private static final Coverage[] COVERAGES = Coverage.values();
 
   private final SegmentField field;
@@ -96,41 +87,7 @@ final class SortedLeadTable {
   private volatile boolean isUsed;
   private volatile boolean isReleased;
 
-  private final Prebuild ascendingPrebuild = new Prebuild(Coverage.LOWEST);
-  private final Prebuild descendingPrebuild = new Prebuild(Coverage.HIGHEST);
-
-  /** Builds the sorted leads of one direction in the background, from the most frequent term. */
-  private final class Prebuild {
-    final BackgroundBuild task = new BackgroundBuild(PREBUILD_MISS_COUNT, this::buildPart);
-    private final Coverage end;
-    private int termId = ALL_DOCUMENTS;
-
-    Prebuild(Coverage end) {
-      this.end = end;
-    }
-
-    private boolean buildPart(LeafContext context) {
-      int minSize = Math.max(MIN_SORTED_SIZE, getSize(ALL_DOCUMENTS) / INVERSE_PREBUILT_SHARE);
-      while (termId < termCount && getSize(termId) >= minSize && isBuilt()) {
-        termId++;
-      }
-      applyDueUpdates(log.getEndPosition(), Scratch.getForThread());
-      boolean continues =
-          termId < termCount
-              && getSize(termId) >= minSize
-              && !isReleased
-              && field.isCached(context)
-              && context.hasRoomToPrebuild()
-              && tryBuild(termId, selectCoverage(termId, end), context);
-      // The next start also replaces the sorted leads that were removed since.
-      termId = continues ? termId : ALL_DOCUMENTS;
-      return continues;
-    }
-
-    private boolean isBuilt() {
-      return hasCoverage(termId, selectCoverage(termId, end));
-    }
-  }
+  private final SortedLeadPrebuild prebuild;
 
   /** A build, and the updates of its term that were applied since it began. */
   private static final class Build {
@@ -163,6 +120,7 @@ final class SortedLeadTable {
     sortedLeads = new AtomicReferenceArray<>(2 * (termCount + 1));
     spentNanos = new int[COVERAGES.length * (termCount + 1)];
     logPosition = log.getEndPosition();
+    prebuild = new SortedLeadPrebuild(this, field);
   }
 
   static long estimateEmptyBytes(SegmentField field) {
@@ -213,9 +171,7 @@ final class SortedLeadTable {
     if (hasCoverage(termId, required) || (coverage == Coverage.ALL && size > MAX_WHOLE_SIZE)) {
       return;
     }
-    if (size >= getSize(ALL_DOCUMENTS) / INVERSE_PREBUILT_SHARE) {
-      (isDescending ? descendingPrebuild : ascendingPrebuild).task.recordMisses(1, context);
-    }
+    prebuild.recordMiss(size, isDescending ? Coverage.HIGHEST : Coverage.LOWEST, context);
     int index = (termId + 1) * COVERAGES.length + coverage.ordinal();
     // The conversion saturates.
     spentNanos[index] = (int) ((float) spentNanos[index] + nanos);
@@ -231,6 +187,20 @@ final class SortedLeadTable {
     if (!hasInnerStarts) {
       hasInnerStarts = true;
     }
+  }
+
+  /** Returns whether a term has the sorted lead that a search from {@code end} would build. */
+  boolean hasSortedLead(int termId, Coverage end) {
+    return hasCoverage(termId, selectCoverage(termId, end));
+  }
+
+  /**
+   * Does a part of the build of that sorted lead, or of the large one before it. Returns false if
+   * there is no room, or the table is no longer used.
+   */
+  boolean tryPrebuild(int termId, Coverage end, LeafContext context) {
+    applyDueUpdates(log.getEndPosition(), Scratch.getForThread());
+    return !isReleased && tryBuild(termId, selectCoverage(termId, end), context);
   }
 
   /** Records that a search sorts by this column. */
