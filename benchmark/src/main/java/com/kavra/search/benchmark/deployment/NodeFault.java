@@ -18,7 +18,7 @@ public enum NodeFault {
     failAndRecoverNodes(cluster, List.of(nodeIndex), outageDuration);
   }
 
-  /** Like {@link #failAndRecoverNode}, for nodes that fail together and return in turn. */
+  /** Like {@link #failAndRecoverNode}, for nodes that fail and return together. */
   public void failAndRecoverNodes(
       LaunchedCluster cluster, List<Integer> nodeIndexes, Duration outageDuration)
       throws IOException {
@@ -32,10 +32,10 @@ public enum NodeFault {
     }
     if (this == PAUSE) {
       processes.forEach(process -> sendSignal("CONT", process));
+    } else if (nodeIndexes.size() == 1) {
+      cluster.restartNode(nodeIndexes.getFirst());
     } else {
-      for (int nodeIndex : nodeIndexes) {
-        cluster.restartNode(nodeIndex);
-      }
+      cluster.startNodes();
     }
   }
 

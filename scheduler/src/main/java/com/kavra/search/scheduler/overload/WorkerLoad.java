@@ -21,15 +21,15 @@ public record WorkerLoad(
   public static final WorkerLoad IDLE = new WorkerLoad(0, 0, 0, false);
 
   /**
-   * Returns this load with {@code idleShare} of the idle time deducted from the part of the delay
-   * that exceeds the target, so that neither a late message nor a burst counts as an overload.
+   * Returns this load with up to {@code deductedNanos} of the idle time deducted from the part of
+   * the delay that exceeds the target, so that neither a late message nor a burst counts as an
+   * overload.
    */
-  public WorkerLoad deductIdleTime(double idleShare) {
+  public WorkerLoad deductIdleTime(long deductedNanos) {
     if (standingDelayNanos <= TARGET_DELAY_NANOS) {
       return this;
     }
-    long delayNanos =
-        Math.max(TARGET_DELAY_NANOS, standingDelayNanos - (long) (idleShare * (double) idleNanos));
+    long delayNanos = Math.max(TARGET_DELAY_NANOS, standingDelayNanos - deductedNanos);
     return new WorkerLoad(
         busyPercent, delayNanos, idleNanos - (standingDelayNanos - delayNanos), isOverloaded);
   }

@@ -25,7 +25,7 @@ final class WorkerLoadMeterTest {
 
     WorkerLoad load = runTasks(100, /* busyWorkerCount= */ 2, /* waitMillis= */ 50);
 
-    assertThat(load.deductIdleTime(1).standingDelayNanos())
+    assertThat(load.deductIdleTime(load.idleNanos()).standingDelayNanos())
         .isEqualTo(WorkerLoad.TARGET_DELAY_NANOS);
   }
 
@@ -35,7 +35,7 @@ final class WorkerLoadMeterTest {
 
     WorkerLoad load = runTasks(5000, /* busyWorkerCount= */ 2, /* waitMillis= */ 50);
 
-    assertThat(load.deductIdleTime(1).standingDelayNanos())
+    assertThat(load.deductIdleTime(load.idleNanos()).standingDelayNanos())
         .isBetween(49 * MILLISECOND, 50 * MILLISECOND);
   }
 

@@ -54,6 +54,10 @@ record WarmUpRunner(
   /** All nodes that warm up together add this share to the searches that a peer serves. */
   private static final double PEER_LOAD_SHARE = 0.25;
 
+  /** A shard that lacks a copy may have no capacity to spare, and then gets a fraction of that. */
+  private static final int MAX_PEER_BUSY_PERCENT = 70;
+
+  private static final int BUSY_PEER_RATE_DIVISOR = 5;
   private static final double MIN_SHARED_SEARCHES_PER_SECOND = 20;
 
   /** Each sample takes at least this long, which bounds the peers' work for the samples. */
@@ -201,6 +205,9 @@ record WarmUpRunner(
       long coldNodeCount =
           node.getWarmUpSource().countSpareNodes() + healthMonitor.getView().degradedNodeCount();
       double sharedRate = PEER_LOAD_SHARE * sample.searchesPerSecond() / Math.max(1, coldNodeCount);
+      if (node.getSearchService().getReplay().findHighestBusyPercent() > MAX_PEER_BUSY_PERCENT) {
+        sharedRate /= BUSY_PEER_RATE_DIVISOR;
+      }
       rate = Math.clamp(sharedRate, MIN_SHARED_SEARCHES_PER_SECOND, rate);
     }
     List<SearchSample.Search> searches =

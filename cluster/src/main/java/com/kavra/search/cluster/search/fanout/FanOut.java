@@ -402,7 +402,7 @@ final class FanOut<Q, R> {
       return List.of();
     } else if (overloaded) {
       if (!requestSets.stream().allMatch(this::survivesRejection)) {
-        dispatcher.updateCredit(plan, nowNanos - request.getStartNanos());
+        dispatcher.updateCredit(plan, /* roundNanos= */ 0);
         throw createOverloadedException(plan);
       }
       requestSets.forEach(pendingSet -> pendingSet.recordFailure(request.getPeer()));

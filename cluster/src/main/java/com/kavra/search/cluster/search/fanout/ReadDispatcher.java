@@ -12,6 +12,7 @@ import com.kavra.search.scheduler.Scheduler;
 import com.kavra.search.scheduler.SerialExecutor;
 import com.kavra.search.scheduler.memory.GroupLimitException;
 import com.kavra.search.scheduler.memory.MemoryAccount;
+import com.kavra.search.scheduler.overload.WorkerLoad;
 import com.kavra.search.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -111,9 +112,7 @@ public final class ReadDispatcher {
     execution.result.whenComplete(
         (_, failure) -> {
           activeReadCount.decrementAndGet();
-          if (failure == null) {
-            execution.scope.recordAnswer();
-          }
+          execution.scope.releaseCredits(/* isAnswered= */ failure == null);
           execution.scope.releaseAllRequests();
         });
     watchdog.watchScope(execution.scope);
@@ -193,7 +192,7 @@ public final class ReadDispatcher {
     if (cached != null) {
       long roundNanos = 0;
       for (NodeReply<?> reply : replies) {
-        roundNanos = Math.max(roundNanos, reply.roundTripNanos());
+        roundNanos = Math.max(roundNanos, reply.roundTripNanos() - reply.timing().queueNanos());
       }
       updateCredit(cached.plan(), roundNanos);
     }
@@ -206,9 +205,24 @@ public final class ReadDispatcher {
       getCredit(plan.index().id())
           .updateRate(
               roundNanos,
-              severity -> ReportedLoads.collectLoads(plan, selector, severity, nowNanos),
+              strictness -> ReportedLoads.collectLoads(plan, selector, strictness, nowNanos),
               nowNanos);
     }
+  }
+
+  /**
+   * Returns the highest {@link WorkerLoad#busyPercent} of a shard that this node has just searched.
+   */
+  public int findHighestBusyPercent() {
+    var strictness = new ReportedLoads.Strictness(/* severity= */ 1, /* maxBurstNanos= */ 0);
+    return plans.values().stream()
+        .filter(cached -> takesCredit(cached.plan()))
+        .map(
+            cached ->
+                ReportedLoads.collectLoads(cached.plan(), selector, strictness, getNowNanos()))
+        .mapToInt(loads -> loads.highest().busyPercent())
+        .max()
+        .orElse(0);
   }
 
   SearchCredit getCredit(IndexId indexId) {

@@ -166,11 +166,15 @@ public final class ReadScope implements Executor {
     }
     hasCredit = true;
     heldCredits.add(credit);
+    if (isClosed()) {
+      releaseCredits(/* isAnswered= */ false);
+    }
   }
 
-  /** Records that the search has been answered. */
-  void recordAnswer() {
-    heldCredits.forEach(SearchCredit::recordAnswer);
+  void releaseCredits(boolean isAnswered) {
+    for (SearchCredit credit = heldCredits.poll(); credit != null; credit = heldCredits.poll()) {
+      credit.releaseCredit(isAnswered);
+    }
   }
 
   /** Throws a 429 while simple searches of an index of this one are refused (P4). */

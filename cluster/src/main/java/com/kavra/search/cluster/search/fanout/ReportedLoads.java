@@ -30,18 +30,34 @@ record ReportedLoads(WorkerLoad median, WorkerLoad highest) {
 
   private static final double MIN_AGE_NANOS = 200e6;
 
+  /**
+   * If most shards are less busy, a high load that no other replica confirms is a slow machine's.
+   */
+  private static final int MIN_UNIFORM_BUSY_PERCENT = 85;
+
   private static final Comparator<WorkerLoad> BY_LOAD =
       Comparator.<WorkerLoad>comparingLong(
               load -> Math.max(WorkerLoad.MIN_STANDING_DELAY_NANOS, load.standingDelayNanos()))
           .thenComparingInt(WorkerLoad::busyPercent);
 
   /**
+   * How much latency counts against refusals.
+   *
    * @param severity 0 up to the capacity, where a refusal is worse than a delay, and rising to 1 in
    *     a clear overload. Bursts and unconfirmed loads then count for more.
+   * @param maxBurstNanos the most idle time that is deducted from a delay
    */
+  record Strictness(double severity, long maxBurstNanos) {
+    WorkerLoad deductIdleTime(WorkerLoad load) {
+      double idleShare = 1 - severity * (1 - MIN_IDLE_SHARE);
+      return load.deductIdleTime(
+          Math.min(maxBurstNanos, (long) (idleShare * (double) load.idleNanos())));
+    }
+  }
+
   static ReportedLoads collectLoads(
-      ReadPlan plan, ReplicaSelector selector, double severity, long nowNanos) {
-    double idleShare = 1 - severity * (1 - MIN_IDLE_SHARE);
+      ReadPlan plan, ReplicaSelector selector, Strictness strictness, long nowNanos) {
+    double severity = strictness.severity();
     double ageNanos = MAX_AGE_NANOS - severity * (MAX_AGE_NANOS - MIN_AGE_NANOS);
     List<WorkerLoad> shardLoads = new ArrayList<>();
     List<WorkerLoad> confirmedLoads = new ArrayList<>();
@@ -51,7 +67,7 @@ record ReportedLoads(WorkerLoad median, WorkerLoad highest) {
       for (PeerState peer : peers) {
         WorkerLoad load = peer.findWorkerLoad(nowNanos - (long) ageNanos);
         if (load != null) {
-          loads.add(load.deductIdleTime(idleShare));
+          loads.add(strictness.deductIdleTime(load));
         }
       }
       shardLoads.add(loads.isEmpty() ? WorkerLoad.IDLE : Collections.min(loads, BY_LOAD));
@@ -61,8 +77,12 @@ record ReportedLoads(WorkerLoad median, WorkerLoad highest) {
     }
     shardLoads.sort(BY_LOAD);
     WorkerLoad median = shardLoads.get((shardLoads.size() - 1) / 2);
-    double quantile = 0.5 + severity * (MAX_QUANTILE - 0.5);
-    confirmedLoads.add(shardLoads.get((int) Math.ceil(quantile * (shardLoads.size() - 1))));
+    if (median.busyPercent() >= MIN_UNIFORM_BUSY_PERCENT) {
+      double quantile = 0.5 + severity * (MAX_QUANTILE - 0.5);
+      confirmedLoads.add(shardLoads.get((int) Math.ceil(quantile * (shardLoads.size() - 1))));
+    } else {
+      confirmedLoads.add(median);
+    }
     return new ReportedLoads(median, Collections.max(confirmedLoads, BY_LOAD));
   }
 

@@ -3,8 +3,9 @@ package com.kavra.search.cluster.search.fanout;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.scheduler.overload.WorkerLoad;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.DoubleFunction;
+import java.util.function.Function;
 
 /**
  * The rate at which a coordinator admits the searches of one index. A search that holds credit is
@@ -84,6 +85,20 @@ final class SearchCredit {
   /** With fewer searches in that time, a coordinator has too few reports to tell. */
   private static final int MIN_HEADROOM_SEARCH_COUNT = 32;
 
+  /**
+   * While limited, the searches in flight are at most those admitted in this many rounds and {@link
+   * #MAX_WAIT_SECONDS}. That stops a queue from growing before a report has shown it.
+   */
+  private static final double MAX_ROUNDS_IN_FLIGHT = 3;
+
+  private static final double MAX_WAIT_SECONDS = 0.015;
+
+  private static final int MIN_IN_FLIGHT_COUNT = 6;
+
+  /** While limited, a burst is tolerated for at most this many rounds, which bound its cause. */
+  private static final double MAX_BURST_ROUNDS = 3;
+
+  private final AtomicInteger inFlightCount = new AtomicInteger();
   private final EventRate offeredRate;
   private final EventRate answeredRate;
 
@@ -104,6 +119,9 @@ final class SearchCredit {
   /** The shortest recent round. */
   @GuardedBy("this")
   private double roundSeconds;
+
+  @GuardedBy("this")
+  private double maxInFlightCount;
 
   @GuardedBy("this")
   private double tokenCount;
@@ -135,23 +153,31 @@ final class SearchCredit {
     return !isLimited || takeTokens(0, nowNanos);
   }
 
-  /** Returns whether a search may start. Otherwise the caller must refuse it. */
+  /**
+   * Returns whether a search may start. If so, {@link #releaseCredit} or {@link #refundCredit} must
+   * follow.
+   */
   boolean tryAcquireCredit(long nowNanos) {
     boolean isAdmitted = !isLimited || takeTokens(1, nowNanos);
     if (isAdmitted) {
       offeredRate.recordEvent();
+      inFlightCount.incrementAndGet();
     }
     return isAdmitted;
   }
 
   /** Takes back the credit of a search that does not use the queues of simple searches. */
   synchronized void refundCredit() {
+    inFlightCount.decrementAndGet();
     tokenCount++;
   }
 
-  /** Records that the shards have run a search that held credit. */
-  void recordAnswer() {
-    answeredRate.recordEvent();
+  /** Records the end of a search that held credit. */
+  void releaseCredit(boolean isAnswered) {
+    inFlightCount.decrementAndGet();
+    if (isAnswered) {
+      answeredRate.recordEvent();
+    }
   }
 
   /** Returns whether searches have been refused within the last second. */
@@ -163,14 +189,17 @@ final class SearchCredit {
   /**
    * Adjusts the rate, unless that has just been done.
    *
-   * @param roundNanos how long the newest reports took to arrive, or 0
-   * @param loadCollector gets the severity for {@link ReportedLoads#collectLoads}
+   * @param roundNanos how long the newest reports took to arrive, without their wait for a worker,
+   *     or 0
    */
-  void updateRate(long roundNanos, DoubleFunction<ReportedLoads> loadCollector, long nowNanos) {
+  void updateRate(
+      long roundNanos,
+      Function<ReportedLoads.Strictness, ReportedLoads> loadCollector,
+      long nowNanos) {
     if (nowNanos - lastUpdateNanos < MIN_INTERVAL_NANOS) {
       return;
     }
-    ReportedLoads loads = loadCollector.apply(computeSeverity());
+    ReportedLoads loads = loadCollector.apply(computeStrictness());
     synchronized (this) {
       double intervalSeconds = (nowNanos - lastUpdateNanos) / 1e9;
       lastUpdateNanos = nowNanos;
@@ -200,7 +229,14 @@ final class SearchCredit {
     }
   }
 
-  private synchronized double computeSeverity() {
+  private synchronized ReportedLoads.Strictness computeStrictness() {
+    return new ReportedLoads.Strictness(
+        computeSeverity(),
+        isLimited ? (long) (MAX_BURST_ROUNDS * roundSeconds * 1e9) : Long.MAX_VALUE);
+  }
+
+  @GuardedBy("this")
+  private double computeSeverity() {
     double excessShare = isLimited ? offeredRate.getPerSecond() / capacity - 1 : 0;
     return Math.clamp(excessShare / CLEAR_OVERLOAD_SHARE, 0, 1);
   }
@@ -262,6 +298,12 @@ final class SearchCredit {
     admittedRate =
         Math.max(
             minRate, capacity * Math.max(MIN_DRAIN_FACTOR, 1 - excessSeconds / responseSeconds));
+    // Without a queue, many searches in flight only mean late replies.
+    maxInFlightCount =
+        load.standingDelayNanos() < WorkerLoad.MIN_STANDING_DELAY_NANOS
+            ? Double.POSITIVE_INFINITY
+            : MIN_IN_FLIGHT_COUNT
+                + capacity * (MAX_ROUNDS_IN_FLIGHT * roundSeconds + MAX_WAIT_SECONDS);
   }
 
   @GuardedBy("this")
@@ -277,7 +319,7 @@ final class SearchCredit {
       return true;
     }
     refillTokens(nowNanos);
-    if (tokenCount < 1) {
+    if (tokenCount < 1 || inFlightCount.get() >= maxInFlightCount) {
       lastRefusalNanos = nowNanos;
       offeredRate.recordEvent();
       return false;

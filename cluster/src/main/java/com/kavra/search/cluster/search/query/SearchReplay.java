@@ -122,6 +122,11 @@ public final class SearchReplay {
         .exceptionally(_ -> SearchSample.EMPTY);
   }
 
+  /** See {@link ReadDispatcher#findHighestBusyPercent}. */
+  public int findHighestBusyPercent() {
+    return dispatcher.findHighestBusyPercent();
+  }
+
   /** Returns whether this process has served enough searches to have compiled its read path. */
   public boolean hasServedManySearches() {
     return searches.get(CAPACITY - 1) != null;

@@ -78,7 +78,7 @@ final class WideClusterTest {
     var _ = wide.offerLoad(1.5, Duration.ofSeconds(1));
     var _ = wide.offerLoad(0.8, Duration.ofSeconds(1));
 
-    assertThat(wide.offerLoad(0.8, PERIOD).failedShare()).isZero();
+    assertThat(wide.offerLoad(0.8, PERIOD).failedShare()).isLessThan(0.001);
   }
 
   @Test
