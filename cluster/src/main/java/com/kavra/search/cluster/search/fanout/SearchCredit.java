@@ -80,6 +80,8 @@ final class SearchCredit {
    */
   private static final int MAX_HEADROOM_BUSY_PERCENT = 70;
 
+  private static final long MIN_HEADROOM_IDLE_NANOS = Duration.ofMillis(30).toNanos();
+  private static final double MAX_HEADROOM_EXCESS_FACTOR = 1.1;
   private static final long MAX_HEADROOM_NANOS = Duration.ofMillis(400).toNanos();
 
   /** With fewer searches in that time, a coordinator has too few reports to tell. */
@@ -254,9 +256,14 @@ final class SearchCredit {
     return load.isOverloaded() && load.standingDelayNanos() > WorkerLoad.TARGET_DELAY_NANOS;
   }
 
-  private static boolean hasHeadroom(WorkerLoad load) {
-    return load.standingDelayNanos() < WorkerLoad.MIN_STANDING_DELAY_NANOS
-        && load.busyPercent() <= MAX_HEADROOM_BUSY_PERCENT;
+  /** After bursts, the recent idle time shows that the few refused searches would have fitted. */
+  @GuardedBy("this")
+  private boolean hasHeadroom(WorkerLoad load) {
+    return (load.standingDelayNanos() < WorkerLoad.MIN_STANDING_DELAY_NANOS
+            && load.busyPercent() <= MAX_HEADROOM_BUSY_PERCENT)
+        || (isLimited
+            && load.idleNanos() >= MIN_HEADROOM_IDLE_NANOS
+            && offeredRate.getPerSecond() < MAX_HEADROOM_EXCESS_FACTOR * capacity);
   }
 
   @GuardedBy("this")

@@ -49,9 +49,13 @@ final class WideCluster {
       double messagesPerNodeAndSecond) {}
 
   WideCluster(int shardCount, Duration taskTime) {
+    this(/* seed= */ 1, shardCount, taskTime);
+  }
+
+  WideCluster(long seed, int shardCount, Duration taskTime) {
     this.shardCount = shardCount;
     this.taskTime = taskTime;
-    cluster = new ReadCluster(1, 3 * shardCount);
+    cluster = new ReadCluster(seed, 3 * shardCount);
     nodes = cluster.nodes;
     coordinators = new ArrayList<>(nodes);
     int generationCount = Math.ceilDiv(shardCount, ReadCluster.SLOT_COUNT);

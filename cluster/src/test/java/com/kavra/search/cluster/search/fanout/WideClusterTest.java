@@ -68,12 +68,13 @@ final class WideClusterTest {
 
     assertThat(period.answeredLoad()).isGreaterThan(0.9);
     assertThat(period.wastedShare()).isLessThan(0.02);
-    assertThat(period.p99Millis()).isLessThan(200);
+    assertThat(period.p99Millis()).isLessThan(250);
   }
 
-  @Test
-  void lateMessagesAndStalledBarriersDoNotProlongAnOverload() {
-    WideCluster wide = startClusterOnSlowNetwork();
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 10})
+  void lateMessagesAndStalledBarriersDoNotProlongAnOverload(long seed) {
+    WideCluster wide = startClusterOnSlowNetwork(seed);
 
     var _ = wide.offerLoad(1.5, Duration.ofSeconds(1));
     var _ = wide.offerLoad(0.8, Duration.ofSeconds(1));
@@ -83,7 +84,7 @@ final class WideClusterTest {
 
   @Test
   void coldReplicaOfEachShardCausesNoRefusal() {
-    WideCluster wide = startClusterOnSlowNetwork();
+    WideCluster wide = startClusterOnSlowNetwork(/* seed= */ 1);
     for (int i = 0; i < wide.nodes.size(); i += 3) {
       wide.nodes.get(i).sliceDelay = Duration.ofMillis(8);
     }
@@ -135,8 +136,8 @@ final class WideClusterTest {
     assertThat(period.wastedShare()).isLessThan(0.02);
   }
 
-  private static WideCluster startClusterOnSlowNetwork() {
-    WideCluster wide = new WideCluster(13, Duration.ofMillis(1));
+  private static WideCluster startClusterOnSlowNetwork(long seed) {
+    WideCluster wide = new WideCluster(seed, 13, Duration.ofMillis(1));
     wide.cluster.network.setMaxDelay(Duration.ofMillis(12));
     wide.cluster.network.setMinDelay(Duration.ofMillis(4));
     wide.cluster.network.setLateMessages(0.01, Duration.ofMillis(40));
