@@ -133,3 +133,20 @@ The first two rows differ in rate, so they do not measure the gain. Before, no n
 The log took 7.5 s to replay, the shard went through 9 to 12 terms, and it was unavailable for about 30 s. Afterwards the cores were the limit, and the optimizing compiler took 18 s of each.
 
 The AOT cache was not adopted. The incubating vector module disables its linked classes, and it holds no compiled code. Next, make a refusal cheaper on a cold node.
+
+## Many cold nodes in a busy cluster
+
+A growth from 6 to 24 machines under 18,000 searches a second had windows with a p99 of 416 and 614 ms. Reading the code for it found two further faults.
+
+| Fault | Change |
+|---|---|
+| A new node without a replica was ready at once, and its first searches spent 200 ms loading classes | It coordinates its peers' searches first, and stays unready through its download |
+| The warm-up after a download ran 1,500 to 2,800 single queries in 17 to 41 s, so the code of frames and the caches stayed cold. A sample had only the eighth of the searches that carry their JSON. | Samples have all searches, which are replayed in frames and through the codecs. A node of 2 cores ran 114,000 in 45 s. |
+| With over six copies, frames spared the voters. The first warm search replica therefore got all frames of its shard, and three of twelve copies would have idled. | Frames use every copy |
+| The wait for a replica ended after 5 minutes, also during a download | It lasts as long as the download |
+| Each restarted voter sent up to 350 searches a second for each core to all shards. On 12 nodes with a zone down, that overloaded the warm copies. | All cold nodes share one rate, which falls while a shard is busy |
+
+Mirroring the coordinators' frames to cold replicas would warm exactly the right code. It was not built, since nine cold copies of twelve would add three quarters to the coordinators' messages.
+
+`cluster_restart.py`'s case, three nodes of one core at 2,100 searches a second, still misses 30 s. On a machine with a load average of 37, HTTP opened after 25 s, and 97% were answered after 116 s.
+For the first minute most answers were later than the client's 2 s, because cold code is allowed a queue of seconds.
