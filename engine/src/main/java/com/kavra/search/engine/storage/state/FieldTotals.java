@@ -12,13 +12,18 @@ import org.apache.lucene.util.ArrayUtil;
  * documents have take memory, so deleting them frees it. Not thread-safe.
  */
 final class FieldTotals {
-  /** An entry has a field's ordinal, its document count and its token count. */
-  private static final int ENTRY_LENGTH = 3;
+  /** An entry has a field's ordinal above its signed document count, and then its token count. */
+  private static final int ENTRY_LENGTH = 2;
+
+  private static final int COUNT_BITS = 40;
 
   /** Sorted by field ordinal. Those from {@link #usedLength} on are unused. */
   private long[] entries;
 
   private int usedLength;
+
+  /** Whether a {@link #copy} has {@link #entries} too, so that a change must replace them. */
+  private boolean isShared;
 
   FieldTotals() {
     this(new long[0]);
@@ -32,7 +37,7 @@ final class FieldTotals {
   FieldStatistics get(int fieldOrdinal) {
     int offset = findOffset(fieldOrdinal);
     return hasEntry(offset, fieldOrdinal)
-        ? new FieldStatistics(entries[offset + 1], entries[offset + 2])
+        ? new FieldStatistics(getDocumentCount(offset), entries[offset + 1])
         : new FieldStatistics(0, 0);
   }
 
@@ -45,9 +50,9 @@ final class FieldTotals {
   void addAll(FieldTotals other, int sign) {
     for (int offset = 0; offset < other.usedLength; offset += ENTRY_LENGTH) {
       addCounts(
-          (int) other.entries[offset],
-          sign * other.entries[offset + 1],
-          sign * other.entries[offset + 2]);
+          other.getOrdinal(offset),
+          sign * other.getDocumentCount(offset),
+          sign * other.entries[offset + 1]);
     }
   }
 
@@ -56,18 +61,24 @@ final class FieldTotals {
   }
 
   FieldTotals copy() {
-    return new FieldTotals(Arrays.copyOf(entries, usedLength));
+    if (usedLength < entries.length) {
+      entries = Arrays.copyOf(entries, usedLength);
+    }
+    FieldTotals copy = new FieldTotals(entries);
+    copy.isShared = true;
+    isShared = true;
+    return copy;
   }
 
   /** Writes two counts for every ordinal up to the highest that has an entry. */
   void writeTo(DataOutput output) throws IOException {
-    int fieldCount = usedLength == 0 ? 0 : (int) entries[usedLength - ENTRY_LENGTH] + 1;
+    int fieldCount = usedLength == 0 ? 0 : getOrdinal(usedLength - ENTRY_LENGTH) + 1;
     output.writeVInt(2 * fieldCount);
     int offset = 0;
     for (int fieldOrdinal = 0; fieldOrdinal < fieldCount; fieldOrdinal++) {
       boolean hasEntry = hasEntry(offset, fieldOrdinal);
+      output.writeVLong(hasEntry ? getDocumentCount(offset) : 0);
       output.writeVLong(hasEntry ? entries[offset + 1] : 0);
-      output.writeVLong(hasEntry ? entries[offset + 2] : 0);
       offset += hasEntry ? ENTRY_LENGTH : 0;
     }
   }
@@ -85,13 +96,17 @@ final class FieldTotals {
     if (documentCount == 0 && tokenCount == 0) {
       return;
     }
+    if (isShared) {
+      entries = entries.clone();
+      isShared = false;
+    }
     int offset = findOffset(fieldOrdinal);
     if (!hasEntry(offset, fieldOrdinal)) {
       insertEntry(offset, fieldOrdinal);
     }
-    entries[offset + 1] += documentCount;
-    entries[offset + 2] += tokenCount;
-    if (entries[offset + 1] == 0 && entries[offset + 2] == 0) {
+    entries[offset] += documentCount;
+    entries[offset + 1] += tokenCount;
+    if (getDocumentCount(offset) == 0 && entries[offset + 1] == 0) {
       removeEntry(offset);
     }
   }
@@ -102,7 +117,7 @@ final class FieldTotals {
     int high = usedLength / ENTRY_LENGTH;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (entries[middle * ENTRY_LENGTH] < fieldOrdinal) {
+      if (getOrdinal(middle * ENTRY_LENGTH) < fieldOrdinal) {
         low = middle + 1;
       } else {
         high = middle;
@@ -111,17 +126,24 @@ final class FieldTotals {
     return low * ENTRY_LENGTH;
   }
 
+  private int getOrdinal(int offset) {
+    return (int) ((entries[offset] - getDocumentCount(offset)) >> COUNT_BITS);
+  }
+
+  private long getDocumentCount(int offset) {
+    return entries[offset] << (Long.SIZE - COUNT_BITS) >> (Long.SIZE - COUNT_BITS);
+  }
+
   private boolean hasEntry(int offset, int fieldOrdinal) {
-    return offset < usedLength && entries[offset] == fieldOrdinal;
+    return offset < usedLength && getOrdinal(offset) == fieldOrdinal;
   }
 
   private void insertEntry(int offset, int fieldOrdinal) {
     entries = ArrayUtil.grow(entries, usedLength + ENTRY_LENGTH);
     System.arraycopy(entries, offset, entries, offset + ENTRY_LENGTH, usedLength - offset);
     usedLength += ENTRY_LENGTH;
-    entries[offset] = fieldOrdinal;
+    entries[offset] = (long) fieldOrdinal << COUNT_BITS;
     entries[offset + 1] = 0;
-    entries[offset + 2] = 0;
   }
 
   private void removeEntry(int offset) {

@@ -206,9 +206,10 @@ public final class PartitionTotals {
   }
 
   /**
-   * Returns the heap of the totals and of the copy that snapshots share, as of the last snapshot.
+   * Returns the heap of the totals, which snapshots share until they change, as of the last
+   * snapshot.
    */
   public long getMemoryBytes() {
-    return 2 * publishedBytes;
+    return publishedBytes;
   }
 }
