@@ -149,6 +149,11 @@ public interface Leaf {
     return getSource(document);
   }
 
+  /** Returns the ordinals by element of a nested keyword field, if the leaf's files have them. */
+  default @Nullable StoredOrdinals findElementOrdinals(FieldMapping field) {
+    return null;
+  }
+
   /** Returns the elements that {@code countField} counts, if the leaf's files number them. */
   default @Nullable ElementStarts findElementStarts(FieldMapping countField) {
     return null;

@@ -42,6 +42,14 @@ final class ColumnBounds {
     return index < current.length ? current[index] : 0;
   }
 
+  /** Allocates the blocks of {@code documentCount} documents at once, which avoids spare ones. */
+  void ensureCapacity(int documentCount) {
+    int length = hasBlocks ? 2 * Math.ceilDiv(documentCount, 1 << BLOCK_SHIFT) : 0;
+    if (length > blockBounds.length) {
+      long[] _ = growBounds(blockBounds, length);
+    }
+  }
+
   void addValue(int document, long value) {
     int index = hasBlocks ? (document >>> BLOCK_SHIFT) * 2 : 0;
     long[] current = blockBounds;
@@ -61,6 +69,7 @@ final class ColumnBounds {
   /** Works by block, because the JIT compiled a loop over all entries without a safepoint poll. */
   void addFlatValues(VersionedArray flatValues) {
     VersionedArray.Reader reader = flatValues.openReader(VersionedArray.LATEST);
+    ensureCapacity(reader.getCapacity());
     long[] values = new long[1 << BLOCK_SHIFT];
     for (int start = 0; start < reader.getCapacity(); start += values.length) {
       reader.readBlock(start >>> BLOCK_SHIFT, values);

@@ -90,6 +90,7 @@ public final class MutableColumn {
     flatValues = new VersionedArray(undoLog, BLOCK_SHIFT, ABSENT);
     literalFormats = new LiteralFormatArray(undoLog);
     flatValues.ensureCapacity(capacity);
+    bounds.ensureCapacity(capacity);
     valueIndex =
         new ColumnIndexSlot<>(
             documentCount -> new ValueIndex(createEntries(documentCount), this::findOverrides));

@@ -342,14 +342,26 @@ public final class NumericColumn {
   /** Returns a lower bound of the values in {@code block}, or Long.MAX_VALUE if it has none. */
   public long getBlockMinimum(int block) {
     int index = findBoundsIndex(block);
-    long bound = index < bounds.length ? convertValue(bounds[index]) : Long.MAX_VALUE;
+    long bound =
+        index < bounds.length
+            ? convertValue(
+                stored == null
+                    ? bounds[index]
+                    : Math.max(bounds[index], stored.getBlockMinimum(block)))
+            : Long.MAX_VALUE;
     return overrides == null ? bound : Math.min(bound, convertValue(overrides.getMinimum()));
   }
 
   /** Returns an upper bound of the values in {@code block}, or Long.MIN_VALUE if it has none. */
   public long getBlockMaximum(int block) {
     int index = findBoundsIndex(block);
-    long bound = index < bounds.length ? convertValue(bounds[index + 1]) : Long.MIN_VALUE;
+    long bound =
+        index < bounds.length
+            ? convertValue(
+                stored == null
+                    ? bounds[index + 1]
+                    : Math.min(bounds[index + 1], stored.getBlockMaximum(block)))
+            : Long.MIN_VALUE;
     return overrides == null ? bound : Math.max(bound, convertValue(overrides.getMaximum()));
   }
 

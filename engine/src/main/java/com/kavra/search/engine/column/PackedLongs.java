@@ -124,6 +124,23 @@ record PackedLongs(long offset, int count, long minimum, long maximum) {
       return minimum + (CheckedFile.extractBits(words, (index - lineStart) * bitWidth) & mask);
     }
 
+    /** Copies {@code count} values from index {@code start} to the start of {@code target}. */
+    void readValues(int start, int count, long[] target) {
+      for (int copiedCount = 0; copiedCount < count; ) {
+        int index = start + copiedCount;
+        if (index < lineStart || index >= lineEnd) {
+          loadLine(index);
+        }
+        int end = copiedCount + Math.min(count - copiedCount, lineEnd - index);
+        long[] line = words;
+        for (int bitOffset = (index - lineStart) * bitWidth;
+            copiedCount < end;
+            copiedCount++, bitOffset += bitWidth) {
+          target[copiedCount] = minimum + (CheckedFile.extractBits(line, bitOffset) & mask);
+        }
+      }
+    }
+
     /** Loads the line of a value into the processor's cache. The result has no meaning. */
     long touchValue(int index) {
       return bitWidth == 0 ? 0 : file.touchByte(getLineOffset(index / valuesPerLine));

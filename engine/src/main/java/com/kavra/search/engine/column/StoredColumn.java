@@ -19,6 +19,16 @@ sealed interface StoredColumn permits StoredElements, StoredValues {
     /** Returns a value of the last located list. */
     long getListValue(int valueIndex);
 
+    /** Returns a lower bound of the values in {@code block}. */
+    default long getBlockMinimum(int block) {
+      return Long.MIN_VALUE;
+    }
+
+    /** Returns an upper bound of the values in {@code block}. */
+    default long getBlockMaximum(int block) {
+      return Long.MAX_VALUE;
+    }
+
     /** Sets {@code values[i] = getFlatValue(documents[i])} for i below {@code count}. */
     default void gatherFlatValues(int[] documents, int count, long[] values) {
       for (int i = 0; i < count; i++) {

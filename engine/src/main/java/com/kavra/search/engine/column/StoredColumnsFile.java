@@ -7,6 +7,8 @@ import com.kavra.search.engine.io.FileFormat;
 import com.kavra.search.engine.postings.file.CheckedFile;
 import com.kavra.search.engine.postings.file.RecordReader;
 import com.kavra.search.engine.postings.file.RecordWriter;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.NestedLevels;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -90,6 +92,12 @@ public final class StoredColumnsFile {
     return findColumn(fieldOrdinal) instanceof StoredElements elements
         ? elements.openElementReader(VersionedArray.LATEST)
         : null;
+  }
+
+  /** Returns the elements that have the values of {@code field}, if it is nested and has them. */
+  public @Nullable ElementStarts findLevelOf(FieldMapping field, NestedLevels levels) {
+    FieldMapping countField = levels.findCountField(levels.getLevel(field));
+    return countField == null ? null : findLevel(countField.ordinal());
   }
 
   public boolean hasLevels() {

@@ -139,7 +139,11 @@ public final class StoredColumnsWriter {
     }
 
     StoredValues.Writer writer =
-        new StoredValues.Writer(0, Arrays.stream(counts).max().orElseThrow(), obtainOutput());
+        new StoredValues.Writer(
+            0,
+            Arrays.stream(counts).max().orElseThrow(),
+            /* hasBlockBounds= */ false,
+            obtainOutput());
     long[] value = new long[1];
     for (int document = 0; document < counts.length; document++) {
       value[0] = counts[document];
@@ -172,8 +176,10 @@ public final class StoredColumnsWriter {
       return;
     }
 
+    // An update by document would not widen stored bounds. Updates of elements have their own.
     StoredValues.Writer writer =
-        new StoredValues.Writer(survey.minimum, survey.maximum, obtainOutput());
+        new StoredValues.Writer(
+            survey.minimum, survey.maximum, /* hasBlockBounds= */ level != null, obtainOutput());
     for (int document = survey.documents.nextSetBit(0);
         document >= 0;
         document = survey.documents.nextSetBit(document + 1)) {

@@ -11,6 +11,7 @@ import com.kavra.search.engine.postings.file.RecordWriter;
 import java.io.IOException;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.packed.PackedLongValues;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link StoredColumn} whose documents are those of a segment, or the elements of one of its
@@ -27,6 +28,7 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
    * @param directory the first entry of each bucket of documents, and then the number of entries
    * @param ends for each entry, twice the index after its last value, plus 1 if it is a list; empty
    *     if none is
+   * @param blockBounds the minimum and the maximum of each block of documents; may be empty
    */
   record Layout(
       int documentCount,
@@ -34,7 +36,8 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
       PackedLongs documents,
       PackedLongs directory,
       PackedLongs ends,
-      PackedLongs values) {
+      PackedLongs values,
+      PackedLongs blockBounds) {
     void writeTo(RecordWriter output) {
       output.writeVarLong(documentCount);
       output.writeVarLong(entryCount);
@@ -42,12 +45,14 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
       directory.writeTo(output);
       ends.writeTo(output);
       values.writeTo(output);
+      blockBounds.writeTo(output);
     }
 
     static Layout readFrom(RecordReader input) {
       return new Layout(
           input.readVarInt(),
           input.readVarInt(),
+          PackedLongs.readFrom(input),
           PackedLongs.readFrom(input),
           PackedLongs.readFrom(input),
           PackedLongs.readFrom(input),
@@ -90,10 +95,12 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
     private final PackedLongs.Writer values;
     private final PackedLongValues.Builder documents = PackedLongValues.monotonicBuilder(0);
     private final PackedLongValues.Builder ends = PackedLongValues.monotonicBuilder(0);
+    private final @Nullable ColumnBounds blockBounds;
     private boolean hasList;
 
     /** Creates a writer that replaces a value beyond the bounds by the nearer one. */
-    Writer(long minimum, long maximum, CheckedOutput output) {
+    Writer(long minimum, long maximum, boolean hasBlockBounds, CheckedOutput output) {
+      blockBounds = hasBlockBounds ? new ColumnBounds(/* hasBlocks= */ true) : null;
       this.output = output;
       values = new PackedLongs.Writer(minimum, maximum, output);
     }
@@ -102,6 +109,9 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
     void addEntry(int document, long[] added, int count, boolean isList) throws IOException {
       for (int i = 0; i < count; i++) {
         values.addValue(added[i]);
+        if (blockBounds != null) {
+          blockBounds.addValue(document, added[i]);
+        }
       }
       documents.add(document);
       ends.add(2L * values.getCount() + (isList ? 1 : 0));
@@ -119,7 +129,23 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
           isFull ? PackedLongs.EMPTY : writeArray(entries, documentCount),
           isFull ? PackedLongs.EMPTY : writeDirectory(entries, documentCount),
           hasList ? writeArray(ends.build(), 2L * valueArray.count() + 1) : PackedLongs.EMPTY,
-          valueArray);
+          valueArray,
+          blockBounds == null
+              ? PackedLongs.EMPTY
+              : writeBounds(blockBounds.getBlockBounds(), valueArray, documentCount));
+    }
+
+    /** An empty block gets the highest value as its minimum, and the lowest as its maximum. */
+    private PackedLongs writeBounds(long[] bounds, PackedLongs valueArray, int documentCount)
+        throws IOException {
+      PackedLongs.Writer writer =
+          new PackedLongs.Writer(valueArray.minimum(), valueArray.maximum(), output);
+      int count =
+          Math.min(bounds.length, 2 * Math.ceilDiv(documentCount, NumericColumn.BLOCK_SIZE));
+      for (int index = 0; index < count; index++) {
+        writer.addValue(bounds[index]);
+      }
+      return writer.finishArray();
     }
 
     private PackedLongs writeArray(PackedLongValues array, long maximum) throws IOException {
@@ -153,6 +179,8 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
     private final PackedLongs.Reader directory;
     private final PackedLongs.Reader ends;
     private final PackedLongs.Reader values;
+    private final PackedLongs.Reader blockBounds;
+    private final int boundCount;
 
     // No document from soughtDocument up to entryDocument, which is that of entry, has a value.
     private int soughtDocument = -1;
@@ -174,6 +202,8 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
       directory = layout.directory.openReader(file);
       ends = layout.ends.openReader(file);
       values = layout.values.openReader(file);
+      blockBounds = layout.blockBounds.openReader(file);
+      boundCount = layout.blockBounds.count();
     }
 
     @Override
@@ -214,6 +244,15 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
     }
 
     @Override
+    public void readFlatValues(int start, int count, long[] target) {
+      if (isFull && !hasLists && start + count <= documentCount) {
+        values.readValues(start, count, target);
+      } else {
+        Reader.super.readFlatValues(start, count, target);
+      }
+    }
+
+    @Override
     public int locateList(int document) {
       if (!hasLists || findNextDocument(document) != document) {
         return 0;
@@ -226,6 +265,16 @@ record StoredValues(CheckedFile file, Layout layout) implements StoredColumn {
     @Override
     public long getListValue(int valueIndex) {
       return values.getValue(listStart + valueIndex);
+    }
+
+    @Override
+    public long getBlockMinimum(int block) {
+      return 2 * block < boundCount ? blockBounds.getValue(2 * block) : Long.MIN_VALUE;
+    }
+
+    @Override
+    public long getBlockMaximum(int block) {
+      return 2 * block < boundCount ? blockBounds.getValue(2 * block + 1) : Long.MAX_VALUE;
     }
 
     /** Returns one of all values, which are in the order of their documents. */

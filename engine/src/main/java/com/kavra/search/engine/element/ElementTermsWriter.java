@@ -21,7 +21,6 @@ import com.kavra.search.engine.postings.file.UnitBuffer;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
-import com.kavra.search.model.mapping.NestedLevels;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,12 +64,10 @@ public final class ElementTermsWriter {
     ElementTermsWriter writer =
         new ElementTermsWriter(
             directory, baseName + "." + ElementTermsFile.EXTENSION, cancellationCheck);
-    NestedLevels levels = mapping.getLevels();
     try {
       for (FieldMapping field : mapping.getFields()) {
         StoredField terms = postings.findField(field.ordinal());
-        FieldMapping countField = levels.findCountField(levels.getLevel(field));
-        ElementStarts starts = countField == null ? null : columns.findLevel(countField.ordinal());
+        ElementStarts starts = columns.findLevelOf(field, mapping.getLevels());
         NumericColumn texts = columns.findElementValues(field.ordinal());
         if (terms != null
             && starts != null

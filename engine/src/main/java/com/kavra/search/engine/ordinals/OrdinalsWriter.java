@@ -3,13 +3,16 @@ package com.kavra.search.engine.ordinals;
 import static com.kavra.search.engine.ordinals.StoredOrdinals.BITMAP_WORD_COUNT;
 import static com.kavra.search.engine.ordinals.StoredOrdinals.DOCUMENTS_PER_LINE;
 import static java.util.Objects.requireNonNull;
+import static org.apache.lucene.util.packed.PackedInts.getMutable;
 
 import com.kavra.search.engine.batch.Scratch;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.ordinals.StoredOrdinals.Counts;
 import com.kavra.search.engine.ordinals.StoredOrdinals.Description;
 import com.kavra.search.engine.postings.SegmentPostings;
 import com.kavra.search.engine.postings.StoredField;
 import com.kavra.search.engine.postings.TermIterator;
+import com.kavra.search.engine.postings.TermPostings;
 import com.kavra.search.engine.postings.file.CheckedFile;
 import com.kavra.search.engine.postings.file.CheckedOutput;
 import com.kavra.search.engine.postings.file.LineInts;
@@ -20,8 +23,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.packed.PackedInts.Mutable;
 import org.jspecify.annotations.Nullable;
 
 /** Inverts the finished postings of one keyword field into an {@link OrdinalsFile}. Used once. */
@@ -35,7 +40,18 @@ public final class OrdinalsWriter {
   /** The limit of a field's values, and of its terms' bytes, which must fit arrays. */
   private static final int MAX_ARRAY_LENGTH = 1 << 29;
 
+  /** A nested field with more terms, such as a SKU, is hardly ever a facet. */
+  private static final int MAX_NESTED_TERM_COUNT = 1 << 16;
+
+  /** The limit of a nested field's arrays, for each document of the segment. */
+  private static final int MAX_NESTED_BYTES_PER_DOCUMENT = 20;
+
   private final StoredField field;
+
+  /** Present for a nested field, whose <em>documents</em> are then its elements. */
+  private final @Nullable ElementStarts elements;
+
+  private final int maxDocument;
   private final Runnable cancellationCheck;
   private final int[] batch = new int[Scratch.BATCH_SIZE];
 
@@ -54,21 +70,38 @@ public final class OrdinalsWriter {
     void visitPosting(int document, int ordinal);
   }
 
-  private OrdinalsWriter(StoredField field, Runnable cancellationCheck) {
+  private OrdinalsWriter(
+      StoredField field, @Nullable ElementStarts elements, Runnable cancellationCheck) {
+    this.elements = elements;
+    maxDocument = elements == null ? field.getMaxDocument() : elements.getElementCount();
     this.field = field;
     this.cancellationCheck = cancellationCheck;
-    bitmap = new long[Math.ceilDiv(field.getMaxDocument(), DOCUMENTS_PER_LINE) * BITMAP_WORD_COUNT];
+    bitmap = new long[Math.ceilDiv(maxDocument, DOCUMENTS_PER_LINE) * BITMAP_WORD_COUNT];
     ranks = new int[bitmap.length + 1];
   }
 
-  /** Creates the file under {@code baseName}, unless {@code postings} have no keyword field. */
+  /**
+   * Creates the file under {@code baseName}, unless {@code postings} have no keyword field.
+   *
+   * @param nestedKeywords the elements of each nested keyword field that may be stored, by ordinal
+   */
   public static void writeFile(
-      Directory directory, String baseName, SegmentPostings postings, Runnable cancellationCheck)
+      Directory directory,
+      String baseName,
+      SegmentPostings postings,
+      Map<Integer, ElementStarts> nestedKeywords,
+      Runnable cancellationCheck)
       throws IOException {
     // The keywords of nested fields have positions.
     int[] fieldOrdinals =
         Arrays.stream(postings.getFieldOrdinals())
-            .filter(ordinal -> !requireNonNull(postings.findField(ordinal)).hasPositions())
+            .filter(
+                ordinal -> {
+                  StoredField field = requireNonNull(postings.findField(ordinal));
+                  return !field.hasPositions()
+                      || (nestedKeywords.containsKey(ordinal)
+                          && field.getTermCount() <= MAX_NESTED_TERM_COUNT);
+                })
             .toArray();
     if (fieldOrdinals.length == 0) {
       return;
@@ -79,7 +112,10 @@ public final class OrdinalsWriter {
       List<Description> descriptions = new ArrayList<>();
       for (int fieldOrdinal : fieldOrdinals) {
         OrdinalsWriter writer =
-            new OrdinalsWriter(requireNonNull(postings.findField(fieldOrdinal)), cancellationCheck);
+            new OrdinalsWriter(
+                requireNonNull(postings.findField(fieldOrdinal)),
+                nestedKeywords.get(fieldOrdinal),
+                cancellationCheck);
         Counts counts = writer.countValues();
         if (counts != null) {
           descriptions.add(writer.writeField(fieldOrdinal, counts, output));
@@ -96,9 +132,14 @@ public final class OrdinalsWriter {
     for (int i = 0; i < bitmap.length; i++) {
       ranks[i + 1] = ranks[i] + Long.bitCount(bitmap[i]);
     }
-    int maxDocument = field.getMaxDocument();
     int documentCount = ranks[bitmap.length];
+    long arrayBits =
+        Math.max(valueCount, maxDocument) * PackedInts.computeBitWidth(field.getTermCount())
+            + (valueCount > documentCount ? (long) maxDocument * Integer.SIZE : 0);
     return documentCount <= maxDocument / MAX_SPARSITY
+            || (elements != null
+                && arrayBits / Byte.SIZE
+                    > (long) MAX_NESTED_BYTES_PER_DOCUMENT * field.getMaxDocument())
             || valueCount > (long) MAX_MEAN_VALUE_COUNT * maxDocument
             || Math.max(valueCount, termByteCount) > MAX_ARRAY_LENGTH
         ? null
@@ -114,7 +155,12 @@ public final class OrdinalsWriter {
     }
     int slotCount = isSparse ? counts.documentCount() : counts.maxDocument();
     long startsOffset = output.getOffset();
-    int[] values = new int[counts.isMultiValued() ? counts.valueCount() : slotCount];
+    int valueBits = PackedInts.computeBitWidth(field.getTermCount());
+    Mutable values =
+        getMutable(
+            counts.isMultiValued() ? counts.valueCount() : slotCount,
+            valueBits,
+            /* acceptableOverheadRatio= */ 0);
     if (counts.isMultiValued()) {
       int[] starts = new int[slotCount + 1];
       visitPostings((document, _) -> starts[getSlot(document, isSparse) + 1]++);
@@ -123,12 +169,12 @@ public final class OrdinalsWriter {
       }
       writeInts(starts, counts.valueCount(), output);
       visitPostings(
-          (document, ordinal) -> values[starts[getSlot(document, isSparse)]++] = ordinal + 1);
+          (document, ordinal) -> values.set(starts[getSlot(document, isSparse)]++, ordinal + 1));
     } else {
-      visitPostings((document, ordinal) -> values[getSlot(document, isSparse)] = ordinal + 1);
+      visitPostings((document, ordinal) -> values.set(getSlot(document, isSparse), ordinal + 1));
     }
     long valuesOffset = output.getOffset();
-    writeInts(values, field.getTermCount(), output);
+    LineInts.writeValues(values::get, values.size(), valueBits, output);
     return new Description(fieldOrdinal, counts, bitmapOffset, startsOffset, valuesOffset);
   }
 
@@ -156,6 +202,22 @@ public final class OrdinalsWriter {
         index -> values[index], values.length, PackedInts.computeBitWidth(maxValue), output);
   }
 
+  /** A nested keyword has its element as its position, which a repeated value repeats. */
+  private void visitElements(
+      TermPostings postings, ElementStarts starts, int ordinal, PostingVisitor visitor) {
+    cancellationCheck.run();
+    int[] lastElement = {-1};
+    postings.visitOccurrences(
+        (document, position) -> {
+          int element = starts.getStart(document) + position;
+          if (element != lastElement[0]) {
+            lastElement[0] = element;
+            valueCount++;
+            visitor.visitPosting(element, ordinal);
+          }
+        });
+  }
+
   private void visitPostings(PostingVisitor visitor) {
     valueCount = 0;
     termByteCount = 0;
@@ -163,6 +225,10 @@ public final class OrdinalsWriter {
     int ordinal = 0;
     for (BytesRef term = terms.nextTerm(); term != null; term = terms.nextTerm(), ordinal++) {
       termByteCount += term.length;
+      if (elements != null) {
+        visitElements(terms.openPostings(), elements, ordinal, visitor);
+        continue;
+      }
       DocumentSetReader documents = new DocumentSetReader(terms.openPostings().getDocuments());
       while (documents.hasMore()) {
         cancellationCheck.run();

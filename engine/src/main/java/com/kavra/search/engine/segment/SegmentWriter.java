@@ -194,7 +194,12 @@ public final class SegmentWriter {
         SegmentPostings.open(
             workingDirectory.getDirectory(), baseName, workingDirectory.getDamageRecorder())) {
       if (hasOrdinals) {
-        OrdinalsWriter.writeFile(directory, baseName, postings, runner.getCancellationCheck());
+        OrdinalsWriter.writeFile(
+            directory,
+            baseName,
+            postings,
+            plan.selected().listNestedKeywords(),
+            runner.getCancellationCheck());
       }
       if (columns != null && hasElements) {
         ElementTermsWriter.writeFile(

@@ -3,6 +3,7 @@ package com.kavra.search.engine.segment;
 import static java.util.Objects.requireNonNull;
 
 import com.kavra.search.engine.column.ColumnMerger;
+import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.column.LeafColumns;
 import com.kavra.search.engine.column.MergeInputs;
 import com.kavra.search.engine.column.StoredColumnsFile;
@@ -15,11 +16,15 @@ import com.kavra.search.engine.parallel.StepRunner;
 import com.kavra.search.engine.permutation.DocumentPermutation;
 import com.kavra.search.engine.permutation.DocumentPermutation.OutputRange;
 import com.kavra.search.engine.segment.DocumentSelection.Input;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
 import com.kavra.search.model.mapping.Mapping;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The documents of a {@link DocumentSelection} that form one segment. */
@@ -98,6 +103,21 @@ public final class SelectedSegment {
 
   @Nullable SharedColumnsFile findColumnsFile() {
     return columnsFile;
+  }
+
+  /** Returns by ordinal the elements of each nested keyword field whose level is stored. */
+  Map<Integer, ElementStarts> listNestedKeywords() {
+    Map<Integer, ElementStarts> startsByOrdinal = new HashMap<>();
+    if (columnsFile != null) {
+      Mapping mapping = getColumnsMapping();
+      for (FieldMapping field : mapping.getFields()) {
+        ElementStarts starts = columnsFile.file().findLevelOf(field, mapping.getLevels());
+        if (starts != null && field.type() == FieldType.KEYWORD) {
+          startsByOrdinal.put(field.ordinal(), starts);
+        }
+      }
+    }
+    return startsByOrdinal;
   }
 
   Mapping getColumnsMapping() {

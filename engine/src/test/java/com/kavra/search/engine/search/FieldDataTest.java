@@ -13,6 +13,7 @@ import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.postings.KeywordOrdinals;
 import com.kavra.search.engine.search.postings.TermOrdinals;
+import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.scheduler.TimeSlice;
@@ -158,6 +159,36 @@ final class FieldDataTest {
       assertThat(mergedBytes).isGreaterThan(firstBytes * 3 / 2);
       assertThat(fixture.search(request).totalHits().value()).isEqualTo(SEGMENT_SIZE * 4 / 5);
       assertThat(fixture.getCache().getUsedBytes()).isLessThan(mergedBytes + (4 << 10));
+    }
+  }
+
+  @Test
+  void facetOfANestedKeywordReadsStoredOrdinalsAfterARestart() throws IOException {
+    try (SearchFixture fixture =
+        createFixture(
+            "{\"v\": {\"type\": \"nested\", \"properties\": {\"color\": {\"type\": \"keyword\"}}}}")) {
+      addSources(
+          fixture,
+          0,
+          number ->
+              "{\"v\": [{\"color\": [\"a\", \"a\", \"c%d\"]}, {}, {\"color\": \"a\"}]}"
+                  .formatted(number % 2));
+      fixture.restartEngine();
+
+      AggregationResult nested =
+          fixture
+              .search(
+                  """
+                  {"size": 0, "aggs": {"v": {"nested": {"path": "v"}, "aggs": {"colors": {"terms": {"field": "v.color"}}}}}}""")
+              .aggregations()
+              .getFirst();
+
+      assertThat(
+              ((AggregationResult.TermsResult) nested.listBucketContents().getFirst().getFirst())
+                  .buckets())
+          .map(bucket -> bucket.docCount())
+          .containsExactly(2L * SEGMENT_SIZE, SEGMENT_SIZE / 2L, SEGMENT_SIZE / 2L);
+      assertThat(fixture.getCache().getUsedBytes()).isLessThan(2 << 10);
     }
   }
 

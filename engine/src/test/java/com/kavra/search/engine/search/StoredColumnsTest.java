@@ -72,6 +72,31 @@ final class StoredColumnsTest {
     }
   }
 
+  @Test
+  void blocksOfElementsHaveTheBoundsOfTheirValues() throws IOException {
+    try (SearchFixture fixture = createFixture()) {
+      addSources(fixture, 0, "{\"v\": [{\"stock\": %1$d}, {\"stock\": -%1$d}]}"::formatted);
+      EngineSnapshot snapshot = fixture.createSnapshot();
+      NumericColumn column =
+          snapshot
+              .getLeaves()
+              .getFirst()
+              .getStoredColumn(fixture.getSchema().mapping().findField("v.stock"))
+              .findStoredElements();
+
+      long[] values = new long[NumericColumn.BLOCK_SIZE];
+      for (int block = 0; block < 2 * SEGMENT_SIZE / values.length; block++) {
+        column.readBlock(block, values);
+        assertThat(values[63]).isEqualTo(column.get(block * values.length + 63));
+        assertThat(column.getBlockMinimum(block))
+            .isEqualTo(LongStream.of(values).min().getAsLong());
+        assertThat(column.getBlockMaximum(block))
+            .isEqualTo(LongStream.of(values).max().getAsLong());
+      }
+      snapshot.release();
+    }
+  }
+
   /** Up to version 5, a search converts the same postings, and the columns are on the heap. */
   @Test
   void storedTermsScoreLikeConvertedOnes(@TempDir Path oldDirectory) throws IOException {

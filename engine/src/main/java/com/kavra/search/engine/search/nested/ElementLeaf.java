@@ -7,6 +7,7 @@ import com.kavra.search.engine.TermIds;
 import com.kavra.search.engine.column.DocumentBits;
 import com.kavra.search.engine.column.ElementStarts;
 import com.kavra.search.engine.column.NumericColumn;
+import com.kavra.search.engine.ordinals.StoredOrdinals;
 import com.kavra.search.engine.postings.FieldLengths;
 import com.kavra.search.engine.postings.FieldTerms;
 import com.kavra.search.engine.postings.TermPostings;
@@ -166,6 +167,12 @@ public final class ElementLeaf implements Leaf {
   @Override
   public @Nullable TermIds findTermIds(String fieldName) {
     return null;
+  }
+
+  @Override
+  public @Nullable StoredOrdinals findStoredOrdinals(String fieldName) {
+    FieldMapping field = findCompleteField(fieldName);
+    return field == null ? null : root.findElementOrdinals(field);
   }
 
   @Override

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeywordOrdinals implements LeafValue, TermOrdinals {
   private static final KeywordOrdinals EMPTY =
-      new KeywordOrdinals(new byte[0], new int[] {0}, new PackedEntries(0), new int[0]);
+      new KeywordOrdinals(
+          new byte[0], new int[] {0}, new PackedEntries(0), new int[0], /* slots= */ null);
 
   private final byte[] termBytes;
   private final int[] termStarts;
@@ -39,6 +40,9 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
 
   /** List nodes of two elements: an ordinal, and the entry for the document's lower ordinals. */
   private final int[] listNodes;
+
+  /** If present, {@link #entries} is indexed by these and not by document. */
+  private final @Nullable MemberSlots slots;
 
   /** The key of a field's ordinals. */
   public record Key(String field) implements LeafKey<KeywordOrdinals> {
@@ -71,7 +75,12 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
   }
 
   private KeywordOrdinals(
-      byte[] termBytes, int[] termStarts, PackedEntries entries, int[] listNodes) {
+      byte[] termBytes,
+      int[] termStarts,
+      PackedEntries entries,
+      int[] listNodes,
+      @Nullable MemberSlots slots) {
+    this.slots = slots;
     this.termBytes = termBytes;
     this.termStarts = termStarts;
     this.entries = entries;
@@ -98,7 +107,14 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
 
   @Override
   public void gatherIds(int[] documents, int count, int[] ids) {
-    entries.gatherDecremented(documents, count, ids);
+    if (slots == null) {
+      entries.gatherDecremented(documents, count, ids);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      ids[i] = slots.getSlot(documents[i]);
+    }
+    entries.gatherDecremented(ids, count, ids);
   }
 
   @Override
@@ -122,7 +138,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
 
   @Override
   public int getOrdinal(int document, boolean isHighest) {
-    int entry = entries.get(document);
+    int entry = getEntry(document);
     if (entry < 0 && isHighest) {
       return listNodes[~entry];
     }
@@ -134,7 +150,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
 
   @Override
   public void visitOrdinals(int document, IntConsumer consumer) {
-    int entry = entries.get(document);
+    int entry = getEntry(document);
     if (entry < 0) {
       // A batch of documents can have millions of values.
       CurrentTask.pollPreemption();
@@ -151,13 +167,28 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
   public long getMemoryBytes() {
     return termBytes.length
         + entries.getMemoryBytes()
+        + (slots == null ? 0 : slots.getMemoryBytes())
         + ((long) termStarts.length + listNodes.length) * Integer.BYTES;
+  }
+
+  private int getEntry(int document) {
+    return entries.get(slots == null ? document : slots.getSlot(document));
+  }
+
+  /** Sets the entry of a document after all earlier ones. */
+  private void appendEntry(int document, int entry) {
+    if (entry != 0) {
+      entries.set(slots == null ? document : slots.addMember(document), entry);
+    }
   }
 
   /**
    * Copies stored ordinals into arrays of their final size, and waits for no allocation of those.
    */
   static final class Copier implements StepwiseBuilder<KeywordOrdinals> {
+    /** Below this share of the documents, only those with a value have an entry. */
+    private static final int INVERSE_MAX_SLOT_SHARE = 4;
+
     private static final int TERMS_PER_STEP = 512;
     private static final int DOCUMENTS_PER_STEP = 8192;
 
@@ -184,15 +215,25 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
       return new KeywordOrdinals(
           new byte[counts.termByteCount()],
           new int[stored.getField().getTermCount() + 1],
-          PackedEntries.createUnreserved(counts.maxDocument(), getMaxEntry(stored)),
-          new int[getListLength(counts)]);
+          PackedEntries.createUnreserved(countEntries(counts), getMaxEntry(stored)),
+          new int[getListLength(counts)],
+          hasSlots(counts) ? new MemberSlots(counts.maxDocument()) : null);
     }
 
     static long computeMemoryBytes(StoredOrdinals stored) {
       StoredOrdinals.Counts counts = stored.getCounts();
       return counts.termByteCount()
-          + PackedEntries.computeMemoryBytes(counts.maxDocument(), getMaxEntry(stored))
+          + PackedEntries.computeMemoryBytes(countEntries(counts), getMaxEntry(stored))
+          + (hasSlots(counts) ? MemberSlots.computeMemoryBytes(counts.maxDocument()) : 0)
           + (stored.getField().getTermCount() + 1L + getListLength(counts)) * Integer.BYTES;
+    }
+
+    private static boolean hasSlots(StoredOrdinals.Counts counts) {
+      return counts.documentCount() < counts.maxDocument() / INVERSE_MAX_SLOT_SHARE;
+    }
+
+    private static int countEntries(StoredOrdinals.Counts counts) {
+      return hasSlots(counts) ? counts.documentCount() + 1 : counts.maxDocument();
     }
 
     private static int getMaxEntry(StoredOrdinals stored) {
@@ -215,7 +256,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
       } else if (counts.isMultiValued()) {
         copyLists(copy, getStepEnd(DOCUMENTS_PER_STEP / LIST_COST_FACTOR));
       } else {
-        copyEntries(copy.entries, getStepEnd(DOCUMENTS_PER_STEP), scratch);
+        copyEntries(copy, getStepEnd(DOCUMENTS_PER_STEP), scratch);
       }
       return nextDocument == counts.maxDocument() ? copy : null;
     }
@@ -234,7 +275,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
       }
     }
 
-    private void copyEntries(PackedEntries entries, int end, Scratch scratch) {
+    private void copyEntries(KeywordOrdinals target, int end, Scratch scratch) {
       int[] values = scratch.borrowInts();
       while (nextDocument < end) {
         int count = Math.min(Scratch.BATCH_SIZE, end - nextDocument);
@@ -243,7 +284,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
         }
         stored.gatherOrdinals(values, count, values);
         for (int i = 0; i < count; i++) {
-          entries.set(nextDocument++, values[i] + 1);
+          target.appendEntry(nextDocument++, values[i] + 1);
         }
       }
       scratch.release(values);
@@ -259,7 +300,7 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
           target.listNodes[nextListIndex + 1] = entry;
           entry = ~nextListIndex;
         }
-        target.entries.set(nextDocument, entry);
+        target.appendEntry(nextDocument, entry);
       }
     }
   }
@@ -288,7 +329,11 @@ public final class KeywordOrdinals implements LeafValue, TermOrdinals {
       scratch.release(documents);
       return isComplete
           ? new KeywordOrdinals(
-              termBytes.bytes(), termStarts.toIntArray(), entries, listNodes.toIntArray())
+              termBytes.bytes(),
+              termStarts.toIntArray(),
+              entries,
+              listNodes.toIntArray(),
+              /* slots= */ null)
           : null;
     }
 

@@ -33,7 +33,7 @@ public record MappedOrdinals(StoredOrdinals stored) implements TermOrdinals {
     return complete != null ? complete : new MappedOrdinals(stored);
   }
 
-  /** A copy has an entry for every document, so that of a sparse field takes only idle capacity. */
+  /** A copy has bits for every document, so that of a sparse field takes only idle capacity. */
   private static void startCopy(LeafContext context, CopyKey key, StoredOrdinals stored) {
     long byteCount = KeywordOrdinals.Copier.computeMemoryBytes(stored);
     if (!stored.getCounts().isSparse() && context.hasRoomForBuiltValue(byteCount)) {

@@ -259,6 +259,11 @@ public final class LeafView implements Leaf {
   }
 
   @Override
+  public @Nullable StoredOrdinals findElementOrdinals(FieldMapping field) {
+    return content.findStoredOrdinals(field.ordinal());
+  }
+
+  @Override
   public @Nullable ElementStarts findElementStarts(FieldMapping countField) {
     StoredColumnsFile file = content instanceof Segment segment ? segment.findColumnsFile() : null;
     return file == null ? null : file.findLevel(countField.ordinal());
