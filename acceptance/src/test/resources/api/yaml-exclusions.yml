@@ -67,7 +67,7 @@ excluded:
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
       - "index/80_geo_point: *"
-  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, scores of named queries, index boosts, `fields`, and stored or script fields"
+  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, index boosts, and stored fields"
     cases:
       - "*get/20_stored_fields: *"
       - "search/10_source_filtering: fields in body*"
@@ -80,8 +80,6 @@ excluded:
       - "*profiler*"
       - "get/70_source_filtering: *"
       - "search/30_limits: *_fields size limit"
-      - "search/330_fetch_fields: *"
-      - "search/350_matched_queries: *with scores"
       - "search/40_indices_boost: *"
   - reason: "Other settings, and the `_ignored` field"
     cases:

@@ -13,6 +13,7 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.cluster.StoredPipeline;
+import com.kavra.search.model.cluster.StoredRankingFile;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -67,6 +68,15 @@ public interface ClusterAdmin {
   CompletableFuture<Void> putSearchPipeline(StoredPipeline pipeline);
 
   CompletableFuture<Void> deleteSearchPipelines(String namePattern);
+
+  /**
+   * Names a feature set or model whose file the nodes have stored. Fails with a 409 unless it has
+   * the next version.
+   */
+  CompletableFuture<Void> putRankingFile(StoredRankingFile file);
+
+  /** Deletes the feature set or model with {@code key}, or all of them if that is null. */
+  CompletableFuture<Void> deleteRankingFiles(@Nullable String key);
 
   /** Creates an index from the matching templates, unless an index or alias has that name. */
   CompletableFuture<Void> autoCreateIndex(String name);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -131,6 +132,33 @@ final class EndpointRequests {
       addChange(
           "PUT /_search/pipeline/a%d {'description': '%s'}".formatted(number, "d".repeat(8000)));
     }
+    addChange("PUT /_ltr");
+    addChange("POST /_ltr/_featureset/a1 {'featureset': {'features': []}}");
+    addChange(
+        "POST /_ltr/_featureset/a1/_addfeatures {'features': [%s]}"
+            .formatted(
+                joinCopies(
+                    500,
+                    ",",
+                    "{'name': 'f#', 'template': {'terms': {'number': ["
+                        + "1,".repeat(500)
+                        + "1]}}}")));
+    addChange(
+        "POST /_ltr/_featureset/a1/_createmodel {'model': {'name': 'a1', 'model': {'type': 'model/linear', 'definition': {'f1': 1}}}}");
+    addChange(
+        "PUT /_ltr/_model/a2 {'model': {'feature_set': {'features': [{'name': 'f', 'template': {'match_all': {}}}]}, 'model': {'type': 'model/xgboost+json+raw', 'definition': {'learner': {'objective': {'name': 'rank:ndcg'}, 'learner_model_param': {'base_score': '0'}, 'gradient_booster': {'model': {'trees': [%s]}}}}}}}"
+            .formatted(
+                joinCopies(
+                    10_000,
+                    ",",
+                    Stream.of(
+                            "left_children",
+                            "right_children",
+                            "split_indices",
+                            "split_conditions",
+                            "default_left")
+                        .map(name -> "'" + name + "': [" + "-1,".repeat(49) + "-1]")
+                        .collect(Collectors.joining(",", "{", "}")))));
     addChange("PUT /wide-*/_alias/filtered " + ALIAS);
     addChange(
         "POST /_aliases {'actions': [%s]}"
@@ -167,6 +195,10 @@ final class EndpointRequests {
             "POST /filtered/_search {'query': {'multi_match': {'query': 'a', 'lenient': true}}}",
             "POST /data/_search {'size': 10000, 'docvalue_fields': [%s]}"
                 .formatted(joinCopies(100, ",", "'tag'")),
+            "POST /data/_search {'size': 10000, 'fields': [%s]}"
+                .formatted(joinCopies(100, ",", "'*'")),
+            "POST /data/_search {'size': 10000, 'script_fields': {%s}}"
+                .formatted(joinCopies(32, ",", "'s#': {'script': '[params._source, doc.tag]'}")),
             "POST /_msearch "
                 + joinLinePairs(512, "{'index': '" + PATTERNS + "'}", "{'size': 10000}"),
             "POST /" + PATTERNS + "/_count {'query': " + TERMS + "}",
@@ -257,6 +289,9 @@ final class EndpointRequests {
             "DELETE /" + PATTERNS + "/_alias/" + PATTERNS,
             "DELETE /" + joinCopies(indexCount, ",", "wide-#-0"),
             "DELETE /_search/pipeline/*",
+            "DELETE /_ltr/_model/a1",
+            "DELETE /_ltr/_featureset/a1",
+            "DELETE /_ltr",
             "DELETE /_index_template/*",
             "DELETE /_component_template/*",
             "DELETE /_template/*")

@@ -212,6 +212,10 @@ final class RequestLimitsIT {
                   .body())
           .isEqualTo("{\"errors\":false}");
     }
+    for (String definition : SearchRequests.listRankingDefinitions()) {
+      String[] parts = definition.replace('\'', '"').split(" ", 3);
+      client.post(parts[1], parts[2]).requireSuccess();
+    }
   }
 
   private void checkRequests(

@@ -79,6 +79,7 @@ final class SearchRequests {
     listQueries().forEach((name, query) -> addQuery(requests, name, query, isLongRun));
     addVectorQueries(requests);
     addHybridQueries(requests);
+    addRankingQueries(requests);
     listCompoundQueries()
         .forEach((name, template) -> addCompoundQuery(requests, name, template, isLongRun));
     listAggregations().forEach((name, json) -> addAggregation(requests, name, json, isLongRun));
@@ -210,6 +211,50 @@ final class SearchRequests {
                     "'size': 10000, 'query': {'bool': {'should': ["
                         + joinCopies(16, ",", query)
                         + "]}}")));
+  }
+
+  /**
+   * Returns the requests that store the model {@code large} and the feature set {@code largest}.
+   */
+  static List<String> listRankingDefinitions() {
+    String set =
+        "{'features': [%s]}"
+            .formatted(
+                joinCopies(
+                    500,
+                    ",",
+                    "{'name': 'f#', 'params': 'q', 'template': {'match': {'text': '{{q}}'}}}"));
+    return List.of(
+        "POST /_ltr/_featureset/largest {'featureset': %s}".formatted(set),
+        "POST /_ltr/_featureset/largest/_createmodel {'model': {'name': 'large', 'model': {'type': 'model/xgboost+json', 'definition': [%s]}}}"
+            .formatted(
+                joinCopies(
+                    10_000,
+                    ",",
+                    "{'nodeid': 0, 'split': 'f1', 'split_condition': 0.#, 'yes': 1, 'no': 2, 'children': [{'nodeid': 1, 'leaf': 1}, {'nodeid': 2, 'leaf': 2}]}")));
+  }
+
+  private static void addRankingQueries(List<LimitRequest> requests) {
+    String rescore =
+        "{'window_size': 10000, 'query': {'rescore_query': {'sltr': {'model': 'large', 'params': {'q': '%s'}}}}}";
+    String logs =
+        "'ext': {'ltr_log': {'log_specs': ["
+            + joinCopies(16, ",", "{'name': 'l#', 'rescore_index': 0}")
+            + "]}}";
+    new TreeMap<>(
+            Map.of(
+                LimitRequest.PLAIN_CONTEXT,
+                "'query': {'sltr': {'featureset': 'largest', 'params': {'q': 'the'}}}",
+                "widest windows",
+                "'rescore': [" + joinCopies(2, ",", rescore.formatted("the")) + "]",
+                "longest parameter",
+                "'rescore': [" + joinCopies(16, ",", rescore.formatted("w".repeat(200_000))) + "]",
+                "logged and explained",
+                "'size': 10000, 'explain': true, 'rescore': "
+                    + rescore.formatted("the")
+                    + ", "
+                    + logs))
+        .forEach((context, body) -> requests.add(createSearch("query sltr", context, body)));
   }
 
   private static void addHybridQueries(List<LimitRequest> requests) {

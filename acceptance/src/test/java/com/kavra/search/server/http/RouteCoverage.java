@@ -12,6 +12,7 @@ import com.kavra.search.server.admin.UpgradeEndpoints;
 import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.job.JobEndpoints;
+import com.kavra.search.server.rest.ranking.RankingEndpoints;
 import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
@@ -49,6 +50,7 @@ public final class RouteCoverage {
     new RecoveryEndpoints(null).register(router);
     new ComparisonEndpoints(null).register(router);
     new UpgradeEndpoints(null).register(router);
+    new RankingEndpoints(null, null, null, null).register(router);
     return new RouteCoverage(router);
   }
 

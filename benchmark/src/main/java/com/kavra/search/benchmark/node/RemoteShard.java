@@ -2,6 +2,7 @@ package com.kavra.search.benchmark.node;
 
 import com.google.common.primitives.Longs;
 import com.kavra.search.benchmark.workload.Corpus;
+import com.kavra.search.cluster.ranking.RankingSource;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -58,6 +59,7 @@ final class RemoteShard {
             new FixedMapSource(map),
             new LeafSearcher(SearchCache.createDefault()),
             _ -> CompletableFuture.completedFuture(Optional.empty()),
+            RankingSource.NONE,
             WaveSettings.DEFAULT,
             ShardSettings.DEFAULT.tombstoneRetention(),
             new SplittableRandom(corpus.seed()));

@@ -269,6 +269,10 @@ final class Controller {
       case ControllerRequest.DeleteSearchPipelines delete ->
           commitAndReply(
               received, map -> SearchPipelinePlanner.planDeletion(map, delete.namePattern()));
+      case ControllerRequest.PutRankingFile put ->
+          commitAndReply(received, map -> RankingFilePlanner.planPut(map, put.file()));
+      case ControllerRequest.DeleteRankingFiles delete ->
+          commitAndReply(received, map -> RankingFilePlanner.planDeletion(map, delete.key()));
       case ControllerRequest.StartSnapshotJob start ->
           commitAndReply(received, map -> SnapshotPlanner.planStart(map, start.job()));
       case ControllerRequest.ChangeJob(JobChange change) -> changeJob(received, change);

@@ -35,6 +35,7 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.cluster.StoredPipeline;
+import com.kavra.search.model.cluster.StoredRankingFile;
 import com.kavra.search.model.job.Job;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
@@ -178,6 +179,16 @@ public final class ControllerClient implements ClusterAdmin {
   @Override
   public CompletableFuture<Void> deleteSearchPipelines(String namePattern) {
     return sendChange(() -> new ControllerRequest.DeleteSearchPipelines(namePattern));
+  }
+
+  @Override
+  public CompletableFuture<Void> putRankingFile(StoredRankingFile file) {
+    return sendChange(() -> new ControllerRequest.PutRankingFile(file));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteRankingFiles(@Nullable String key) {
+    return sendChange(() -> new ControllerRequest.DeleteRankingFiles(key));
   }
 
   @Override

@@ -19,6 +19,7 @@ import com.kavra.search.model.cluster.IndexTemplate;
 import com.kavra.search.model.cluster.RepositoryInfo;
 import com.kavra.search.model.cluster.SnapshotJob;
 import com.kavra.search.model.cluster.StoredPipeline;
+import com.kavra.search.model.cluster.StoredRankingFile;
 import com.kavra.search.model.job.JobChange;
 import com.kavra.search.model.mapping.IndexSettings;
 import com.kavra.search.model.mapping.Mapping;
@@ -41,6 +42,8 @@ sealed interface ControllerRequest {
       case SetCodebooks _ -> version.checkSupports(FeatureVersion.V6, "a codebook");
       case PutSearchPipeline _, DeleteSearchPipelines _ ->
           version.checkSupports(FeatureVersion.V6, "a search pipeline");
+      case PutRankingFile _, DeleteRankingFiles _ ->
+          version.checkSupports(FeatureVersion.V6, "learning to rank");
       case PutTemplate put -> put.template().settings().checkSupportedBy(version);
       case CreateIndex create -> checkDefinition(create.index(), version);
       case AutoCreateIndex create -> checkDefinition(create.index(), version);
@@ -140,6 +143,10 @@ sealed interface ControllerRequest {
   record PutSearchPipeline(StoredPipeline pipeline) implements ControllerRequest {}
 
   record DeleteSearchPipelines(String namePattern) implements ControllerRequest {}
+
+  record PutRankingFile(StoredRankingFile file) implements ControllerRequest {}
+
+  record DeleteRankingFiles(@Nullable String key) implements ControllerRequest {}
 
   record StartSnapshotJob(SnapshotJob job) implements ControllerRequest {}
 

@@ -50,6 +50,7 @@ import org.slf4j.LoggerFactory;
  * member/deletion-reserve  see {@link DeletionReserve}
  * member/groups/NAME/      one replica
  * member/models/ID         a codebook that the map names, from feature version 6
+ * member/ranking/ID        a feature set or ranking model, from feature version 6
  * member/invalid           present once the directory must not be used again
  * quarantine/ID/           a former member/, kept until {@link #deleteQuarantine}
  * quarantined-replicas/NAME/ a removed replica that may hold unique data; never deleted
@@ -261,6 +262,11 @@ public final class DataDirectory {
   /** Returns the directory of the model store, which may not exist. */
   public Path getModelDirectory() {
     return root.resolve(MEMBER).resolve("models");
+  }
+
+  /** Returns the directory of the feature sets and ranking models, which may not exist. */
+  public Path getRankingDirectory() {
+    return root.resolve(MEMBER).resolve("ranking");
   }
 
   Path getGroupDirectory(GroupId groupId) {

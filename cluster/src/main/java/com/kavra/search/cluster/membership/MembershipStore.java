@@ -141,6 +141,7 @@ final class MembershipStore {
   private Duration computeMaxStoredAge(ClusterMap map) {
     if (!Iterables.elementsEqual(map.getRepositories(), storedMap.getRepositories())
         || !map.getSearchPipelines().equals(storedMap.getSearchPipelines())
+        || !map.getRankingFiles().equals(storedMap.getRankingFiles())
         || !Iterables.elementsEqual(
             map.getTemplates().listAll(), storedMap.getTemplates().listAll())) {
       return Duration.ZERO;

@@ -48,12 +48,17 @@ public final class ModelStore {
   record ChunkRequest(long id, int offset) {}
 
   private static final MessageType<ChunkRequest, Chunk> READ_CHUNK =
-      new MessageType<>(
-          "models.read_chunk",
-          Lane.BULK,
-          Codec.ofRecord(ChunkRequest.class),
-          Codec.ofRecord(Chunk.class));
+      createMessageType("models.read_chunk");
+  private static final MessageType<ChunkRequest, Chunk> READ_RANKING_CHUNK =
+      createMessageType("ranking.read_chunk");
 
+  /** What a store holds. A node has one store of each. */
+  public enum Content {
+    CODEBOOKS,
+    RANKING_FILES
+  }
+
+  private final MessageType<ChunkRequest, Chunk> readChunkType;
   private final NodeEnvironment environment;
   private final ClusterMapSource mapSource;
   private final Path directory;
@@ -62,13 +67,15 @@ public final class ModelStore {
    * Creates the store in {@code directory}, which need not exist, and registers its message
    * handler.
    */
-  public ModelStore(NodeEnvironment environment, ClusterMapSource mapSource, Path directory) {
+  public ModelStore(
+      NodeEnvironment environment, ClusterMapSource mapSource, Content content, Path directory) {
+    readChunkType = content == Content.CODEBOOKS ? READ_CHUNK : READ_RANKING_CHUNK;
     this.environment = environment;
     this.mapSource = mapSource;
     this.directory = directory;
     environment
         .transport()
-        .register(READ_CHUNK, (_, request) -> callBlocking(() -> readChunk(request)));
+        .register(readChunkType, (_, request) -> callBlocking(() -> readChunk(request)));
   }
 
   /**
@@ -116,12 +123,14 @@ public final class ModelStore {
     return result;
   }
 
-  /** Deletes every model but {@code retainedIds}. */
+  /** Deletes every model but {@code retainedIds}, which it reads while no model is being stored. */
   public CompletableFuture<Boolean> retainModels(Set<Long> retainedIds) {
-    Set<Path> retained = retainedIds.stream().map(this::getPath).collect(Collectors.toSet());
+
     return callBlocking(
         () -> {
           synchronized (this) {
+            Set<Path> retained =
+                retainedIds.stream().map(this::getPath).collect(Collectors.toSet());
             for (Path file :
                 DurableFiles.exists(directory)
                     ? DurableFiles.listDirectory(directory)
@@ -139,7 +148,7 @@ public final class ModelStore {
       NodeId peer, long id, byte[] received, int offset) {
     return environment
         .transport()
-        .send(peer, READ_CHUNK, new ChunkRequest(id, offset), CHUNK_TIMEOUT)
+        .send(peer, readChunkType, new ChunkRequest(id, offset), CHUNK_TIMEOUT)
         .thenComposeAsync(
             chunk -> {
               byte[] bytes = offset == 0 ? new byte[chunk.totalBytes] : received;
@@ -178,6 +187,11 @@ public final class ModelStore {
     } catch (NoSuchFileException _) {
       return new Chunk(0, new byte[0]);
     }
+  }
+
+  private static MessageType<ChunkRequest, Chunk> createMessageType(String name) {
+    return new MessageType<>(
+        name, Lane.BULK, Codec.ofRecord(ChunkRequest.class), Codec.ofRecord(Chunk.class));
   }
 
   private Path getPath(long id) {

@@ -24,6 +24,7 @@ import com.kavra.search.cluster.metadata.SeedCheck;
 import com.kavra.search.cluster.modelstore.ModelStore;
 import com.kavra.search.cluster.move.MoveService;
 import com.kavra.search.cluster.planner.SearchReplicaPlanner;
+import com.kavra.search.cluster.ranking.RankingStore;
 import com.kavra.search.cluster.recovery.ExpulsionCheck;
 import com.kavra.search.cluster.recovery.RecoveryAdmin;
 import com.kavra.search.cluster.recovery.RecoveryParticipant;
@@ -94,6 +95,7 @@ public final class ClusterNode {
   private final SearchService searchService;
   private final JobService jobService;
   private final CodebookService codebookService;
+  private final RankingStore rankingStore;
   private final WarmUpSource warmUpSource;
   private final NodeHealth health;
   private final SlowNodeDetector slowNodeDetector;
@@ -161,8 +163,13 @@ public final class ClusterNode {
         new LocalCodebooks(
             environment,
             mapSource,
-            new ModelStore(environment, mapSource, directory.getModelDirectory()),
+            new ModelStore(
+                environment,
+                mapSource,
+                ModelStore.Content.CODEBOOKS,
+                directory.getModelDirectory()),
             resources.engineFactory().getCodebookCache());
+    rankingStore = new RankingStore(environment, mapSource, admin, directory.getRankingDirectory());
     searchService =
         new SearchService(
             new SearchEnvironment(
@@ -173,6 +180,7 @@ public final class ClusterNode {
                 mapSource,
                 resources.searcher(),
                 codebooks,
+                rankingStore,
                 settings.waves(),
                 settings.shard().tombstoneRetention(),
                 createRandom.get()),
@@ -301,6 +309,7 @@ public final class ClusterNode {
               node.controllerService.start();
               node.jobService.start();
               node.codebookService.start();
+              node.rankingStore.start();
               node.membership.start(node.replicas::getReports);
               node.seedCheck.getSupersession().thenAccept(node.membership::leaveEmptyCluster);
               node.seedCheck.start();
@@ -354,6 +363,10 @@ public final class ClusterNode {
 
   public ReplicationService getReplicationService() {
     return replication;
+  }
+
+  public RankingStore getRankingStore() {
+    return rankingStore;
   }
 
   public SearchService getSearchService() {

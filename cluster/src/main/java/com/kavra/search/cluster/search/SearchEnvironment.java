@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.ranking.RankingSource;
 import com.kavra.search.cluster.search.neighbor.NeighborReads;
 import com.kavra.search.engine.search.SnapshotSearcher;
 import com.kavra.search.scheduler.Scheduler;
@@ -25,6 +26,7 @@ public record SearchEnvironment(
     ClusterMapSource mapSource,
     SnapshotSearcher searcher,
     NeighborReads.CodebookSource codebooks,
+    RankingSource rankings,
     WaveSettings waves,
     Duration tombstoneRetention,
     RandomGenerator random) {}

@@ -63,6 +63,9 @@ public record SearchTrace(
     QUERY,
     /** Merges the results, and asks again the shards that were asked for too little. */
     MERGE,
+    /** Scores the windows of {@code rescore}. */
+    RESCORE,
+
     /** Reads the documents of the page. */
     FETCH
   }

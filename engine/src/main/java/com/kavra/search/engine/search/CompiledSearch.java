@@ -42,7 +42,9 @@ public final class CompiledSearch {
   private final List<HitContent> contents;
   private final List<InnerHitsPlan> innerHits;
   private final @Nullable FieldMapping collapseField;
-  private final List<QueryPlan> rescoreQueries;
+  private final List<RescorePlan> rescorePlans;
+  private final List<FeatureLogPlan> featureLogs;
+  private final boolean appendsRescoreScores;
   private final List<CompiledSearch> rankings;
   private final List<QueryPlan.Neighbors> neighborPlans;
   private final NamedPlans namedQueries;
@@ -81,18 +83,18 @@ public final class CompiledSearch {
     aggregations =
         AggregationPlan.compileAll(request, indexId, schema.mapping(), fallbackFields, compiler);
     contents = HitContent.compileAll(request, schema, query);
-    innerHits = InnerHitsPlan.compileAll(request, schema, compiler);
+    innerHits =
+        InnerHitsPlan.compileAll(request, schema, compiler, request.fields().showsQueryScores());
     collapseField =
         request.collapse() == null
             ? null
             : CollapsingCollector.resolveField(schema.mapping(), request.collapse().field());
-    rescoreQueries =
-        request.rescore() == null
-            ? List.of()
-            : request.rescore().stages().stream()
-                .map(stage -> compiler.compileScoring(stage.query()))
-                .toList();
-    namedQueries = NamedPlans.compile(request.namedQueries(), compiler);
+    rescorePlans = RescorePlan.compileAll(request, compiler);
+    appendsRescoreScores =
+        request.rescore() != null && !schema.featureVersion().isAtLeast(FeatureVersion.V6);
+    featureLogs = FeatureLogPlan.compileAll(request, compiler);
+    namedQueries =
+        NamedPlans.compile(request.namedQueries(), compiler, request.fields().showsQueryScores());
     if (request.collapse() != null
         && request.collapse().scoresInnerHits()
         && !sort.needsScores()
@@ -184,6 +186,9 @@ public final class CompiledSearch {
     for (CompiledSearch ranking : rankings) {
       cost += (double) ranking.estimateCost(statistics, documentCount);
     }
+    for (RescorePlan stage : rescorePlans) {
+      cost += 4.0 * stage.plans().size() * request.size();
+    }
     return (long) cost + 64L * (request.from() + request.size());
   }
 
@@ -203,7 +208,10 @@ public final class CompiledSearch {
 
   /** Returns whether {@link SnapshotSearcher#startHitDetails} must follow a fetch. */
   public boolean hasHitDetails() {
-    return request.explain() || !innerHits.isEmpty() || !namedQueries.plansByName().isEmpty();
+    return request.explain()
+        || !innerHits.isEmpty()
+        || !featureLogs.isEmpty()
+        || !namedQueries.plansByName().isEmpty();
   }
 
   NamedPlans getNamedQueries() {
@@ -261,8 +269,20 @@ public final class CompiledSearch {
     return neighborPlans;
   }
 
-  List<QueryPlan> getRescoreQueries() {
-    return rescoreQueries;
+  List<RescorePlan> getRescorePlans() {
+    return rescorePlans;
+  }
+
+  List<FeatureLogPlan> getFeatureLogs() {
+    return featureLogs;
+  }
+
+  /**
+   * Returns whether the hits of a shard carry the score of each rescore query in their sort values,
+   * as release 0.5.0 expects. Otherwise the coordinator asks for those of its window.
+   */
+  public boolean appendsRescoreScores() {
+    return appendsRescoreScores;
   }
 
   private static int countAggregations(List<Aggregation> aggregations) {

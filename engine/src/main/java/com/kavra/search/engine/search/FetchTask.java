@@ -3,9 +3,11 @@ package com.kavra.search.engine.search;
 import com.kavra.search.engine.DocumentAddress;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
 import com.kavra.search.engine.search.cache.SearchCache;
+import com.kavra.search.engine.search.fields.FieldRenderer;
 import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.result.FetchedDocument;
@@ -32,8 +34,11 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private final List<RankedHit> hits;
   private final List<FetchedDocument> documents;
 
-  /** By leaf index, the contexts in which hits that are nested elements were read. */
+  /** By leaf index, the contexts in which nested elements or fields were read. */
   private final Map<Integer, LeafContext> contexts = new HashMap<>();
+
+  /** By the content number and leaf index of an address. */
+  private final Map<Long, FieldRenderer.LeafRenderer> renderers = new HashMap<>();
 
   /** The reads for the next {@link #PREFETCH_COUNT} hits, while the task is suspended for them. */
   private @Nullable CompletableFuture<Void> pendingLoad;
@@ -83,7 +88,10 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     HitContent content = search.getContent(hits.get(documents.size()).address());
     // A nested hit or an inner hit is located in its document's source.
     boolean readsSources =
-        content.readsSource() || !content.level().isEmpty() || search.hasHitDetails();
+        content.readsSource()
+            || !content.level().isEmpty()
+            || (content.fields() != null && content.fields().readsSource())
+            || search.hasHitDetails();
     CompletableFuture<Void> load =
         pendingLoad != null ? pendingLoad : snapshot.loadHits(addresses, readsSources);
     pendingLoad = slice.tryAwait(load) ? null : load;
@@ -119,13 +127,26 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     int leafIndex = TopHits.getLeafIndex(address);
     Leaf leaf =
         content.level().isEmpty() ? leaves.get(leafIndex) : openLevel(leafIndex, content.level());
-    return content.fetchDocument(leaf, TopHits.getDocument(address));
+    FieldRenderer fields = content.fields();
+    return content.fetchDocument(
+        leaf,
+        TopHits.getDocument(address),
+        fields == null
+            ? null
+            : renderers.computeIfAbsent(
+                address >>> Integer.SIZE,
+                _ -> fields.openLeaf(openContext(leafIndex, content.level()))));
   }
 
   private Leaf openLevel(int leafIndex, String level) {
+    return openContext(leafIndex, level).getLeaf();
+  }
+
+  private LeafContext openContext(int leafIndex, String level) {
     LeafContext context =
         contexts.computeIfAbsent(
             leafIndex, _ -> new CacheSession(cache, snapshot).openLeaf(leafIndex));
-    return ElementLeaf.openLevel(context, level).getLeaf();
+    context.resumeLoading(TimeSlice.PREEMPTIBLE, Scratch.acquireForThread());
+    return ElementLeaf.openLevel(context, level);
   }
 }

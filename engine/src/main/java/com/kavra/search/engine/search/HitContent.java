@@ -1,6 +1,7 @@
 package com.kavra.search.engine.search;
 
 import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.search.fields.FieldRenderer;
 import com.kavra.search.engine.search.highlight.Highlighter;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FieldPatterns;
@@ -35,7 +36,7 @@ record HitContent(
     SourceFilter mappedSource,
     boolean omitsVectors,
     @Nullable Highlighter highlighter,
-    @Nullable DocValueFields docValues) {
+    @Nullable FieldRenderer fields) {
   static HitContent compile(
       SearchRequest options, String level, IndexSchema schema, QueryPlan query) {
     checkStoredFields(options.fields().storedFieldPatterns(), schema);
@@ -57,9 +58,7 @@ record HitContent(
         options.highlight() == null
             ? null
             : new Highlighter(options.highlight(), schema, query, level),
-        options.fields().docValueFields().isEmpty()
-            ? null
-            : new DocValueFields(options.fields().docValueFields(), schema, level));
+        FieldRenderer.compile(options.fields(), schema, level, mappedSource));
   }
 
   /** Returns the content of the page, followed by that of each aggregation by its number. */
@@ -76,8 +75,9 @@ record HitContent(
     return options.source().fetch() || highlighter != null;
   }
 
-  /** Reads a hit from {@code leaf}, which is of this content's level. */
-  FetchedDocument fetchDocument(Leaf leaf, int document) {
+  /** Reads a hit from {@code leaf}, which is of this content's level, as is {@code renderer}. */
+  FetchedDocument fetchDocument(
+      Leaf leaf, int document, FieldRenderer.@Nullable LeafRenderer renderer) {
     byte[] source =
         readsSource()
             ? mappedSource.applyAtPath(
@@ -94,8 +94,8 @@ record HitContent(
                 ? options.source().applyAtPath(level, source, CurrentTask::pollPreemption)
                 : null,
             source != null && highlighter != null ? highlighter.highlight(source) : Map.of());
-    if (docValues != null) {
-      fetched = fetched.withFields(docValues.renderFields(leaf, document));
+    if (renderer != null) {
+      fetched = fetched.withFields(renderer.renderFields(document));
     }
     return leaf instanceof ElementLeaf elements
         ? fetched.withNestedContent(

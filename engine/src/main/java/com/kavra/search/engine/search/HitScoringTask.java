@@ -1,7 +1,6 @@
 package com.kavra.search.engine.search;
 
 import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Table;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.batch.Scratch;
@@ -14,7 +13,6 @@ import com.kavra.search.engine.search.plan.IdResolver;
 import com.kavra.search.engine.search.plan.LeafBinder;
 import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.postings.TermResolver;
-import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.engine.search.result.SortValue;
 import com.kavra.search.engine.search.score.Scorer;
 import com.kavra.search.engine.search.score.TermWeight;
@@ -23,10 +21,9 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +35,7 @@ final class HitScoringTask implements ResumableTask<float[][]> {
   private static final long FAILURE_BYTES = 256;
 
   private final List<QueryPlan> plans;
-  private final List<RankedHit> hits;
+  private final long[] addresses;
   private final TermWeight[] weights;
   private final CacheSession session;
   private final TermResolver terms;
@@ -48,41 +45,64 @@ final class HitScoringTask implements ResumableTask<float[][]> {
   /** By the indexes of plan and hit, the reason why a function has no result. */
   private final Table<Integer, Integer, String> failures = HashBasedTable.create();
 
-  /** For each leaf that is still to be scored, the indexes of its hits. */
-  private final Deque<List<Integer>> pendingLeaves;
+  /** The indexes of the hits, by leaf and then by document. */
+  private final int[] order;
+
+  /** The range of {@link #order} that is in the current leaf. */
+  private int leafStart;
+
+  private int leafEnd;
 
   private @Nullable LeafContext context;
   private int planIndex;
 
   HitScoringTask(
       List<QueryPlan> plans,
-      List<RankedHit> hits,
+      long[] addresses,
       TermWeight[] weights,
       SearchCache cache,
       EngineSnapshot snapshot) {
     this.plans = plans;
-    this.hits = hits;
+    this.addresses = addresses;
     this.weights = weights;
     session = new CacheSession(cache, snapshot);
     terms = new TermResolver(snapshot, /* defersPhrases= */ true);
     ids = IdResolver.createForHits(snapshot);
-    CurrentTask.reserveMemory((long) plans.size() * hits.size() * Float.BYTES);
-    scores = new float[plans.size()][hits.size()];
-    pendingLeaves =
-        new ArrayDeque<>(
-            IntStream.range(0, hits.size())
-                .boxed()
-                .collect(
-                    Collectors.groupingBy(index -> TopHits.getLeafIndex(hits.get(index).address())))
-                .values());
+    CurrentTask.reserveMemory((long) plans.size() * addresses.length * Float.BYTES);
+    scores = new float[plans.size()][addresses.length];
+    order =
+        IntStream.range(0, addresses.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> addresses[index]))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    leafStart = plans.isEmpty() ? order.length : 0;
+  }
+
+  /**
+   * Returns this task as one that throws a 400 if a function has no result. {@code featureNames} is
+   * by plan, or empty.
+   */
+  ResumableTask<float[][]> failOnMissingResult(List<String> featureNames) {
+    return mapResult(
+        result -> {
+          if (failures.isEmpty()) {
+            return result;
+          }
+          int row = Collections.min(failures.rowKeySet());
+          throw ErrorType.ILLEGAL_ARGUMENT.createException(
+              "%s%s",
+              featureNames.isEmpty() ? "" : "feature [" + featureNames.get(row) + "]: ",
+              Collections.min(failures.row(row).values()));
+        });
   }
 
   @Override
   public boolean run(TimeSlice slice) {
     Scratch scratch = Scratch.acquireForThread();
-    while (!pendingLeaves.isEmpty()) {
-      if (scoreLeaf(pendingLeaves.getFirst(), slice, scratch) && ++planIndex == plans.size()) {
-        pendingLeaves.removeFirst();
+    while (leafStart < order.length) {
+      if (scoreLeaf(slice, scratch) && ++planIndex == plans.size()) {
+        leafStart = leafEnd;
         context = null;
         planIndex = 0;
       }
@@ -90,7 +110,7 @@ final class HitScoringTask implements ResumableTask<float[][]> {
         break;
       }
     }
-    return pendingLeaves.isEmpty();
+    return leafStart == order.length;
   }
 
   @Override
@@ -109,9 +129,14 @@ final class HitScoringTask implements ResumableTask<float[][]> {
   /**
    * Scores the hits of one leaf by the current plan. Returns false if a load must be resumed first.
    */
-  private boolean scoreLeaf(List<Integer> hitIndexes, TimeSlice slice, Scratch scratch) {
+  private boolean scoreLeaf(TimeSlice slice, Scratch scratch) {
     if (context == null) {
-      context = session.openLeaf(TopHits.getLeafIndex(hits.get(hitIndexes.getFirst()).address()));
+      int leafIndex = TopHits.getLeafIndex(addresses[order[leafStart]]);
+      while (leafEnd < order.length
+          && TopHits.getLeafIndex(addresses[order[leafEnd]]) == leafIndex) {
+        leafEnd++;
+      }
+      context = session.openLeaf(leafIndex);
     }
     if (!context.resumeLoading(slice, scratch)) {
       return false;
@@ -122,41 +147,42 @@ final class HitScoringTask implements ResumableTask<float[][]> {
     if (context.isSuspended()) {
       return false;
     }
-    for (List<Integer> batch : Lists.partition(hitIndexes, Scratch.BATCH_SIZE)) {
-      scoreOrRecordFailures(scorer, batch, scratch);
+    for (int start = leafStart; start < leafEnd; start += Scratch.BATCH_SIZE) {
+      scoreOrRecordFailures(scorer, start, Math.min(Scratch.BATCH_SIZE, leafEnd - start), scratch);
     }
     return true;
   }
 
-  private void scoreOrRecordFailures(Scorer scorer, List<Integer> batch, Scratch scratch) {
+  private void scoreOrRecordFailures(Scorer scorer, int start, int count, Scratch scratch) {
     try {
-      scoreBatch(scorer, batch, scratch);
+      scoreBatch(scorer, start, count, scratch);
     } catch (KavraException e) {
       if (e.getType() != ErrorType.ILLEGAL_ARGUMENT) {
         throw e;
       }
       Scratch released = Scratch.acquireForThread();
-      if (batch.size() > 1) {
-        batch.forEach(hitIndex -> scoreOrRecordFailures(scorer, List.of(hitIndex), released));
+      if (count > 1) {
+        IntStream.range(start, start + count)
+            .forEach(position -> scoreOrRecordFailures(scorer, position, 1, released));
       } else {
         CurrentTask.reserveMemory(FAILURE_BYTES);
-        scores[planIndex][batch.getFirst()] = Float.NaN;
-        failures.put(planIndex, batch.getFirst(), e.getMessage());
+        scores[planIndex][order[start]] = Float.NaN;
+        failures.put(planIndex, order[start], e.getMessage());
       }
     }
   }
 
-  private void scoreBatch(Scorer scorer, List<Integer> batch, Scratch scratch) {
+  private void scoreBatch(Scorer scorer, int start, int count, Scratch scratch) {
     CurrentTask.pollPreemption();
     int[] documents = scratch.borrowInts();
     float[] batchScores = scratch.borrowFloats();
-    for (int i = 0; i < batch.size(); i++) {
-      documents[i] = TopHits.getDocument(hits.get(batch.get(i)).address());
+    for (int i = 0; i < count; i++) {
+      documents[i] = TopHits.getDocument(addresses[order[start + i]]);
     }
-    scorer.score(documents, batch.size(), batchScores, scratch);
-    for (int i = 0; i < batch.size(); i++) {
-      scores[planIndex][batch.get(i)] =
-          batchScores[i] == Scorer.NO_MATCH ? Float.NaN : batchScores[i];
+    scorer.score(documents, count, batchScores, scratch);
+    float[] row = scores[planIndex];
+    for (int i = 0; i < count; i++) {
+      row[order[start + i]] = batchScores[i] == Scorer.NO_MATCH ? Float.NaN : batchScores[i];
     }
     scratch.release(batchScores);
     scratch.release(documents);

@@ -22,7 +22,7 @@ record InnerHitsPlan(
    * Resolves the inner hits of {@code options}, whose hits are in the level of {@code compiler}.
    */
   static List<InnerHitsPlan> compileAll(
-      SearchRequest options, IndexSchema schema, QueryCompiler compiler) {
+      SearchRequest options, IndexSchema schema, QueryCompiler compiler, boolean showsQueryScores) {
     List<InnerHitsPlan> plans = new ArrayList<>(0);
     for (InnerHitsRequest request : options.innerHits()) {
       String path = request.query().path();
@@ -45,8 +45,9 @@ record InnerHitsPlan(
                             request.namedQueries().stream(),
                             request.options().namedQueries().stream())
                         .toList(),
-                    inner),
-                compileAll(request.options(), schema, inner)));
+                    inner,
+                    showsQueryScores),
+                compileAll(request.options(), schema, inner, showsQueryScores)));
       }
     }
     return plans;

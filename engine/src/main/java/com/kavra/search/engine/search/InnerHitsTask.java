@@ -4,6 +4,7 @@ import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.fields.FieldRenderer;
 import com.kavra.search.engine.search.match.Matcher;
 import com.kavra.search.engine.search.nested.ElementJoin;
 import com.kavra.search.engine.search.plan.LeafBinder;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds their inner hits and matched queries to fetched documents, from the snapshot of the search.
@@ -46,6 +48,7 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
       ElementJoin join,
       Scorer scorer,
       HitReader reader,
+      FieldRenderer.@Nullable LeafRenderer renderer,
       HitDetails details) {}
 
   /** What is added to the hits of one level in one leaf. */
@@ -105,6 +108,7 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
     for (InnerHitsPlan plan : plans) {
       LeafBinder binder = parent.openLevel(plan.content().level());
       LeafContext context = binder.getContext();
+      FieldRenderer fields = plan.content().fields();
       selectors.add(
           new Selector(
               plan,
@@ -114,6 +118,7 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
                   ? ConstantScorer.EMPTY
                   : binder.bindScorer(plan.query(), Matcher.ALL),
               new HitReader(plan.sort(), search.getIndexId(), 0, context),
+              fields == null ? null : fields.openLeaf(context),
               bindPlans(plan.children(), plan.namedQueries(), binder)));
     }
     return new HitDetails(selectors, namedQueries.bindLeaf(parent));
@@ -161,7 +166,8 @@ final class InnerHitsTask implements ResumableTask<List<FetchedDocument>> {
     List<FetchedDocument> pageDocuments = new ArrayList<>(page.size());
     for (RankedHit hit : page) {
       int element = TopHits.getDocument(hit.address());
-      FetchedDocument document = plan.content().fetchDocument(selector.leaf(), element);
+      FetchedDocument document =
+          plan.content().fetchDocument(selector.leaf(), element, selector.renderer());
       CurrentTask.reserveMemory(document.estimateMemoryBytes());
       CurrentTask.pollPreemption();
       pageDocuments.add(addDetails(selector.details(), element, document, scratch));

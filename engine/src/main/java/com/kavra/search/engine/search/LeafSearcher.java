@@ -2,6 +2,7 @@ package com.kavra.search.engine.search;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.search.cache.CacheSession;
@@ -10,6 +11,7 @@ import com.kavra.search.engine.search.flat.FlatQuery;
 import com.kavra.search.engine.search.neighbor.NeighborQuery;
 import com.kavra.search.engine.search.nested.ElementLeaf;
 import com.kavra.search.engine.search.plan.FeatureStatistics;
+import com.kavra.search.engine.search.plan.QueryPlan;
 import com.kavra.search.engine.search.plan.StatisticsKey;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
@@ -152,20 +154,41 @@ public final class LeafSearcher implements SnapshotSearcher {
                             new CacheSession(cache, snapshot)))
                 .startSearch(search, scope)
             : startLeaves(search, statistics, snapshot, scope);
-    return search.getRescoreQueries().isEmpty()
+    return !search.appendsRescoreScores()
         ? execution
         : execution.thenRun(
             result -> {
-              int queryCount = search.getRescoreQueries().size();
+              List<QueryPlan> plans =
+                  Lists.transform(search.getRescorePlans(), stage -> stage.plans().getFirst());
               HitScoringTask scoring =
                   new HitScoringTask(
-                      search.getRescoreQueries(),
-                      result.hits(),
+                      plans,
+                      listAddresses(result.hits()),
                       search.getWeights().computeWeights(statistics),
                       cache,
                       snapshot);
-              return scoring.mapResult(_ -> appendScores(result, scoring, queryCount));
+              return scoring.mapResult(_ -> appendScores(result, scoring, plans.size()));
             });
+  }
+
+  @Override
+  public ResumableTask<float[][]> startRescore(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      int stageIndex,
+      long[] addresses) {
+    RescorePlan stage = search.getRescorePlans().get(stageIndex);
+    return new HitScoringTask(
+            stage.plans(),
+            addresses,
+            search.getWeights().computeWeights(statistics),
+            cache,
+            snapshot)
+        .failOnMissingResult(
+            stage.model() == null
+                ? List.of()
+                : List.copyOf(stage.model().queriesByName().keySet()));
   }
 
   private SearchExecution startLeaves(
@@ -200,22 +223,46 @@ public final class LeafSearcher implements SnapshotSearcher {
       List<RankedHit> hits,
       List<FetchedDocument> documents) {
     TermWeight[] weights = search.getWeights().computeWeights(statistics);
-    InnerHitsTask innerHits =
+    ResumableTask<List<FetchedDocument>> task =
         new InnerHitsTask(search, weights, new CacheSession(cache, snapshot), hits, documents);
+    List<FeatureLogPlan> logs = search.getFeatureLogs();
+    long[] pageAddresses =
+        listAddresses(hits.stream().filter(ScoreExplainer::isExplained).toList());
+    if (!logs.isEmpty()) {
+      task =
+          task.thenRun(
+              expanded ->
+                  new HitScoringTask(
+                          FeatureLogPlan.listPlans(logs), pageAddresses, weights, cache, snapshot)
+                      .failOnMissingResult(
+                          logs.stream().flatMap(log -> log.featureNames().stream()).toList())
+                      .mapResult(
+                          scores -> {
+                            List<FetchedDocument> logged = new ArrayList<>(expanded);
+                            for (int i = 0, pageIndex = 0; i < hits.size(); i++) {
+                              if (ScoreExplainer.isExplained(hits.get(i))) {
+                                logged.set(
+                                    i,
+                                    FeatureLogPlan.addLogs(
+                                        logs, logged.get(i), scores, pageIndex++));
+                              }
+                            }
+                            return logged;
+                          }));
+    }
     if (!search.getRequest().explain()) {
-      return innerHits;
+      return task;
     }
     ScoreExplainer explainer = new ScoreExplainer(search, statistics, weights);
-    return innerHits.thenRun(
+    return task.thenRun(
         expanded ->
-            new HitScoringTask(
-                    explainer.getPlans(),
-                    hits.stream().filter(ScoreExplainer::isExplained).toList(),
-                    weights,
-                    cache,
-                    snapshot)
+            new HitScoringTask(explainer.getPlans(), pageAddresses, weights, cache, snapshot)
                 .mapResult(
                     scores -> explainer.explainHits(snapshot.getLeaves(), hits, expanded, scores)));
+  }
+
+  private static long[] listAddresses(List<RankedHit> hits) {
+    return hits.stream().mapToLong(RankedHit::address).toArray();
   }
 
   /** Returns the leaves of the documents, and those of each nested level that has a text field. */

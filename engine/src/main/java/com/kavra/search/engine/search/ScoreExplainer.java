@@ -42,7 +42,7 @@ final class ScoreExplainer {
     this.statistics = statistics;
     this.weights = weights;
     roots.add(addPlan(search.getQuery()));
-    search.getRescoreQueries().forEach(query -> roots.add(addPlan(query)));
+    search.getRescorePlans().forEach(stage -> roots.add(addStage(stage)));
     search.getRankings().stream()
         .filter(ranking -> ranking.getCollapseField() == null)
         .forEach(ranking -> roots.add(addPlan(ranking.getQuery())));
@@ -124,6 +124,27 @@ final class ScoreExplainer {
               List.of());
       default -> addNode(plan, "ConstantScore", List.of());
     };
+  }
+
+  /** The coordinator fills in the value of a model. */
+  private Node addStage(RescorePlan stage) {
+    if (stage.model() == null) {
+      return addPlan(stage.plans().getFirst());
+    }
+    List<Node> features = new ArrayList<>();
+    for (String name : stage.model().queriesByName().keySet()) {
+      Node query = addPlan(stage.plans().get(features.size()));
+      features.add(
+          new Node(
+              query.planIndex(),
+              new QueryPlan.All(),
+              "Feature %d(%s):".formatted(features.size(), name),
+              List.of(query)));
+    }
+    return addNode(
+        new QueryPlan.All(),
+        "LtrModel: %s using features:".formatted(stage.model().model()),
+        features);
   }
 
   private List<Node> addPlans(List<QueryPlan> clauses) {

@@ -56,6 +56,18 @@ public interface SnapshotSearcher {
         () -> VectorSample.readSample(field, selection, snapshot, partitions));
   }
 
+  /**
+   * Scores the hits at {@code addresses} for the rescore stage at {@code stageIndex}. The result
+   * has one row for its query, or one for each feature of its model, with NaN where a hit does not
+   * match.
+   */
+  ResumableTask<float[][]> startRescore(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      int stageIndex,
+      long[] addresses);
+
   /** Reads the documents of {@code hits}, which a search of {@code snapshot} returned. */
   ResumableTask<List<FetchedDocument>> startFetch(
       CompiledSearch search, EngineSnapshot snapshot, List<RankedHit> hits);

@@ -32,8 +32,7 @@ final class HiddenCopyTest {
       SearchFixture.Response actual = doubled.searchVisiblePartition(json);
 
       assertThat(doubled.search("{}").listIds()).containsExactly("0", "0");
-      assertThat(actual.hits().getFirst().sortValues())
-          .isEqualTo(expected.hits().getFirst().sortValues());
+      assertThat(actual.hits().getFirst().score()).isEqualTo(expected.hits().getFirst().score());
       assertThat(actual.documents()).usingRecursiveComparison().isEqualTo(expected.documents());
     }
   }

@@ -8,6 +8,7 @@ import com.kavra.search.engine.search.result.AggregationResult;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.RescoredRanking;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TotalHits;
 import com.kavra.search.engine.storage.EngineHarness;
@@ -232,6 +233,17 @@ final class SearchFixture implements AutoCloseable {
         sliceCount++;
       }
       QueryResult result = task.getResult();
+      if (request.rescore() != null) {
+        RescoredRanking ranking = new RescoredRanking(request.rescore(), result);
+        while (!ranking.isFinished()) {
+          long[] addresses = ranking.getWindow().stream().mapToLong(RankedHit::address).toArray();
+          ranking.applyScores(
+              searcher.startRescore(
+                      search, statistics, snapshot, ranking.getStageIndex(), addresses)
+                  .runToCompletion()[0]);
+        }
+        result = ranking.toResult();
+      }
       ResultMerger merger = new ResultMerger(request);
       List<RankedHit> page = merger.getPage(result);
       List<FetchedDocument> documents =

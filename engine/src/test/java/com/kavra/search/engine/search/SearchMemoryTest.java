@@ -51,9 +51,9 @@ final class SearchMemoryTest {
   }
 
   @Test
-  void docValueFieldsNeedOnlyTheMemoryOfTheRequestedFields() {
+  void valuesOfTheSourceNeedOnlyTheMemoryOfTheRequestedFields() {
     fixture.addDocuments("{\"price\": 1, \"tags\": %s}".formatted(Collections.nCopies(100_000, 7)));
-    String body = "{\"_source\": false, \"docvalue_fields\": [\"%s\"]}";
+    String body = "{\"_source\": false, \"fields\": [\"%s\"]}";
 
     try (SearchRunner runner = new SearchRunner(8 << 20)) {
       assertThat(runner.startStep(() -> fixture.search(body.formatted("price"))).join().listIds())

@@ -80,6 +80,9 @@ public record AliasOptions(@Nullable String filter, @Nullable Boolean isWriteInd
     if (!search.knnClauses().isEmpty()) {
       throw JsonCursor.rejectField("filter", "knn");
     }
+    if (!search.ltrClauses().isEmpty()) {
+      throw JsonCursor.rejectField("filter", "sltr");
+    }
     if (search.pipeline() != null) {
       throw JsonCursor.rejectField("filter", "hybrid");
     }

@@ -55,6 +55,7 @@ public final class ClusterMap {
   final Map<String, RepositoryInfo> repositories;
   final Map<IndexTemplate.Key, IndexTemplate> templates;
   final Map<String, StoredPipeline> searchPipelines;
+  final Map<String, StoredRankingFile> rankingFiles;
   final Map<String, SnapshotJob> snapshotJobs;
   final Map<Long, Job> jobs;
   final Map<Long, AppliedRequest> appliedRequests;
@@ -85,6 +86,7 @@ public final class ClusterMap {
     repositories = builder.repositories.freeze();
     templates = builder.templates.freeze();
     searchPipelines = builder.searchPipelines.freeze();
+    rankingFiles = builder.rankingFiles.freeze();
     snapshotJobs = builder.snapshotJobs.freeze();
     jobs = builder.jobs.freeze();
     fencedIndices = jobs.values().stream().flatMap(job -> job.findFencedIndex().stream()).toList();
@@ -406,6 +408,11 @@ public final class ClusterMap {
     return new IndexTemplates(templates, getFeatureVersion());
   }
 
+  /** Returns the feature sets and ranking models by {@link StoredRankingFile#formatKey}. */
+  public Map<String, StoredRankingFile> getRankingFiles() {
+    return Collections.unmodifiableMap(rankingFiles);
+  }
+
   /** Returns the search pipelines by name. */
   public Map<String, StoredPipeline> getSearchPipelines() {
     return Collections.unmodifiableMap(searchPipelines);
@@ -584,6 +591,7 @@ public final class ClusterMap {
     getRepositories().forEach(repository -> changes.add(new MapChange.PutRepository(repository)));
     templates.values().forEach(template -> changes.add(new MapChange.PutTemplate(template)));
     searchPipelines.values().forEach(each -> changes.add(new MapChange.PutSearchPipeline(each)));
+    rankingFiles.values().forEach(each -> changes.add(new MapChange.PutRankingFile(each)));
     getSnapshotJobs().forEach(job -> changes.add(new MapChange.PutSnapshotJob(job)));
     getJobs().forEach(job -> changes.add(new MapChange.PutJob(job)));
     getAppliedRequests().forEach(request -> changes.add(new MapChange.PutAppliedRequest(request)));

@@ -45,6 +45,7 @@ final class ClusterMapBuilder {
   CopyOnWriteTable<String, RepositoryInfo> repositories = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<IndexTemplate.Key, IndexTemplate> templates = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, StoredPipeline> searchPipelines = new CopyOnWriteTable<>(Map.of());
+  CopyOnWriteTable<String, StoredRankingFile> rankingFiles = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<String, SnapshotJob> snapshotJobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, Job> jobs = new CopyOnWriteTable<>(Map.of());
   CopyOnWriteTable<Long, AppliedRequest> appliedRequests = new CopyOnWriteTable<>(Map.of());
@@ -74,6 +75,7 @@ final class ClusterMapBuilder {
     repositories = new CopyOnWriteTable<>(base.repositories);
     templates = new CopyOnWriteTable<>(base.templates);
     searchPipelines = new CopyOnWriteTable<>(base.searchPipelines);
+    rankingFiles = new CopyOnWriteTable<>(base.rankingFiles);
     snapshotJobs = new CopyOnWriteTable<>(base.snapshotJobs);
     jobs = new CopyOnWriteTable<>(base.jobs);
     appliedRequests = new CopyOnWriteTable<>(base.appliedRequests);
@@ -148,6 +150,9 @@ final class ClusterMapBuilder {
       case MapChange.PutSearchPipeline(StoredPipeline pipeline) ->
           searchPipelines.edit().put(pipeline.name(), pipeline);
       case MapChange.RemoveSearchPipeline(String name) -> searchPipelines.edit().remove(name);
+      case MapChange.PutRankingFile(StoredRankingFile file) ->
+          rankingFiles.edit().put(file.formatKey(), file);
+      case MapChange.RemoveRankingFile(String key) -> rankingFiles.edit().remove(key);
       case MapChange.PutSnapshotJob(SnapshotJob job) -> snapshotJobs.edit().put(job.id(), job);
       case MapChange.RemoveSnapshotJob(String jobId) -> snapshotJobs.edit().remove(jobId);
       case MapChange.PutJob(Job job) -> jobs.edit().put(job.id(), job);

@@ -121,6 +121,11 @@ public sealed interface MapChange {
 
   record RemoveSearchPipeline(String name) implements MapChange {}
 
+  /** Needs feature version 6. */
+  record PutRankingFile(StoredRankingFile file) implements MapChange {}
+
+  record RemoveRankingFile(String key) implements MapChange {}
+
   record PutJob(Job job) implements MapChange {}
 
   record PutJobState(long jobId, JobState state) implements MapChange {}

@@ -30,6 +30,7 @@ public final class QueryParser {
   private static final int MAX_DERIVED_DEPTH = 2;
   private static final int MAX_MORE_LIKE_THIS_COUNT = 16;
   private static final int MAX_KNN_COUNT = 16;
+  private static final int MAX_LTR_COUNT = 16;
 
   private final JsonCursor cursor;
   private final Consumer<WrappedQuery> wrapperHandler;
@@ -38,6 +39,7 @@ public final class QueryParser {
   private int depth;
   private final List<MoreLikeThis.Clause> moreLikeThisClauses = new ArrayList<>();
   private List<KnnClause> knnClauses = List.of();
+  private List<LtrClause> ltrClauses = List.of();
   private @Nullable HybridClause hybridClause;
 
   /** The depth of a search's {@code query} while that is being read. */
@@ -99,6 +101,9 @@ public final class QueryParser {
     }
     if (query instanceof SearchQuery.Knn(KnnClause knn)) {
       addKnnClause(knn.withPosition(currentName, startOffset, cursor.getTokenOffset() + 1));
+    }
+    if (query instanceof SearchQuery.Ltr(LtrClause ltr)) {
+      addLtrClause(ltr.withPosition(currentName, startOffset, cursor.getTokenOffset() + 1));
     }
     currentName = outerName;
     if (wrappedJson != null) {
@@ -162,6 +167,11 @@ public final class QueryParser {
     return knnClauses;
   }
 
+  /** Returns the {@code sltr} queries that were read and are not resolved, in order. */
+  public List<LtrClause> listLtrClauses() {
+    return ltrClauses;
+  }
+
   /** Returns the {@code hybrid} query that {@link #readRootQuery} has returned as a union. */
   public @Nullable HybridClause findHybridClause() {
     return hybridClause;
@@ -202,6 +212,13 @@ public final class QueryParser {
       throw createError("a request may have at most %d [knn] queries", MAX_KNN_COUNT);
     }
     knnClauses = Stream.concat(knnClauses.stream(), Stream.of(clause)).toList();
+  }
+
+  private void addLtrClause(LtrClause clause) {
+    if (ltrClauses.size() == MAX_LTR_COUNT) {
+      throw createError("a request may have at most %d [sltr] queries", MAX_LTR_COUNT);
+    }
+    ltrClauses = Stream.concat(ltrClauses.stream(), Stream.of(clause)).toList();
   }
 
   private void addMoreLikeThis(MoreLikeThis.Clause clause) {
@@ -250,6 +267,7 @@ public final class QueryParser {
           new SearchQuery.Similar(new MoreLikeThisParser(cursor, this).readQuery());
       case "knn" -> new KnnQueryParser(cursor, this).readQuery();
       case "hybrid" -> readHybrid();
+      case "sltr" -> LtrClause.read(cursor, this);
       case "boosting" -> new FunctionScoreParser(cursor, this).readBoosting();
       case "function_score" -> new FunctionScoreParser(cursor, this).readFunctionScore();
       default -> throw createError("unknown or unsupported query [%s]", type);

@@ -3,6 +3,7 @@ package com.kavra.search.model.query;
 import com.kavra.search.model.geo.GeoRegion;
 import com.kavra.search.model.vector.Neighbor;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -227,6 +228,25 @@ public sealed interface SearchQuery {
       @Nullable SearchQuery filter,
       boolean requiresSameVectors,
       float boost)
+      implements SearchQuery {}
+
+  /**
+   * An {@code sltr} query, which is replaced by its {@link Features} before a search is compiled.
+   */
+  record Ltr(LtrClause definition) implements SearchQuery {
+    @Override
+    public float boost() {
+      return definition.boost();
+    }
+  }
+
+  /**
+   * Matches every document. As a rescore query, it scores by a model whose inputs are the scores of
+   * {@code queriesByName}.
+   *
+   * @param model null if the features are only logged, and the score is 0
+   */
+  record Features(@Nullable String model, Map<String, SearchQuery> queriesByName, float boost)
       implements SearchQuery {}
 
   /** Gives every match of {@code filter} the score {@code boost}. */

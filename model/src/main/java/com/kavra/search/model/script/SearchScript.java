@@ -6,15 +6,21 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.codec.BinaryReader;
+import com.kavra.search.model.mapping.DateFormat;
 import com.kavra.search.model.mapping.FieldMapping;
 import com.kavra.search.model.mapping.Mapping;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * A script that computes a score or a sort value, resolved against its parameters and a mapping.
@@ -49,6 +55,7 @@ public final class SearchScript {
   private final @Nullable Object params;
   private final boolean mayChangeParams;
   private final boolean readsScore;
+  private final boolean readsSource;
   private final ScriptNode root;
   private final ScriptNode numberRoot;
   private final SimdProgram vectorProgram;
@@ -61,6 +68,7 @@ public final class SearchScript {
     ScriptProgram program = PROGRAMS_BY_SOURCE.getValue(request.source());
     encodedParams = request.encodedParams();
     firstFieldSlot = program.slotCount();
+    readsSource = request.source().contains("_source");
     params = decodeParams();
     mayChangeParams = program.root().containsNode(CollectionFunctions::isMutation);
     readsScore = program.root().containsNode(node -> node.isVariable(SCORE_SLOT));
@@ -111,22 +119,85 @@ public final class SearchScript {
     return ScriptValues.formatValue(result, createMeter());
   }
 
+  /**
+   * Returns the result for one document as the values of a hit's field, or throws a 400. They are
+   * numbers, booleans, strings, nulls, lists and maps.
+   *
+   * @param source supplies the JSON of {@code params._source}
+   */
+  public List<?> interpretValues(List<ScriptField> values, int document, Supplier<byte[]> source) {
+    Map<String, @Nullable Object> callParams = ScriptValues.asMap(decodeParams());
+    long inputBytes = encodedParams.length;
+    if (readsSource) {
+      byte[] json = source.get();
+      inputBytes += json.length;
+      callParams.put("_source", ScriptJson.parseObject(json));
+    }
+    WorkMeter meter = new WorkMeter(inputBytes, version);
+    Object result =
+        convertToJsonValue(interpretTree(root, values, document, 0, callParams, meter), meter, 0);
+    return result instanceof List<?> list ? list : Collections.singletonList(result);
+  }
+
+  private static @Nullable Object convertToJsonValue(
+      @Nullable Object value, WorkMeter meter, int depth) {
+    meter.chargeVisit(depth);
+    return switch (value) {
+      case null -> null;
+      case Map<?, ?> map -> {
+        Map<String, @Nullable Object> members = new LinkedHashMap<>();
+        map.forEach(
+            (key, member) ->
+                members.put(
+                    ScriptValues.formatValue(key, meter),
+                    convertToJsonValue(member, meter, depth + 1)));
+        yield members;
+      }
+      case Collection<?> elements -> {
+        List<@Nullable Object> converted = new ArrayList<>();
+        elements.forEach(element -> converted.add(convertToJsonValue(element, meter, depth + 1)));
+        yield converted;
+      }
+      case ZonedDateTime date ->
+          DateFormat.forPattern(DateFormat.DEFAULT_PATTERN)
+              .formatMillis(date.toInstant().toEpochMilli(), ZoneOffset.UTC);
+      case NumberLiteral(String text) -> new RawValue(text);
+      case Number _, Boolean _ -> value;
+      default -> {
+        String text = ScriptValues.formatValue(value, meter);
+        meter.chargeUnits(text.length());
+        yield text;
+      }
+    };
+  }
+
   SimdProgram getVectorProgram() {
     return vectorProgram;
   }
 
   @Nullable Object interpretTree(
       ScriptNode tree, List<ScriptField> values, int document, float score) {
+    return interpretTree(
+        tree, values, document, score, mayChangeParams ? decodeParams() : params, createMeter());
+  }
+
+  private @Nullable Object interpretTree(
+      ScriptNode tree,
+      List<ScriptField> values,
+      int document,
+      float score,
+      @Nullable Object callParams,
+      WorkMeter meter) {
     @Nullable Object[] slots = new @Nullable Object[firstFieldSlot + values.size()];
     slots[SCORE_SLOT] = (double) score;
-    slots[PARAMS_SLOT] = mayChangeParams ? decodeParams() : params;
+    slots[PARAMS_SLOT] = callParams;
     for (int i = 0; i < values.size(); i++) {
       ScriptField field = values.get(i);
       slots[firstFieldSlot + i] =
           new DocumentValues(
               fields.get(i).name(), Suppliers.memoize(() -> listValues(field, document)));
     }
-    return new Interpreter(slots, createMeter()).executeTree(tree);
+    return new Interpreter(slots, meter).executeTree(tree);
   }
 
   /** A date has the text of a {@link ZonedDateTime}, as in Painless. */

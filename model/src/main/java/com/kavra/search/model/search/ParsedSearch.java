@@ -3,6 +3,7 @@ package com.kavra.search.model.search;
 import com.google.common.collect.Streams;
 import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.query.KnnClause;
+import com.kavra.search.model.query.LtrClause;
 import com.kavra.search.model.query.MoreLikeThis;
 import com.kavra.search.model.query.WrappedQuery;
 import java.util.List;
@@ -34,6 +35,7 @@ public record ParsedSearch(
     @Nullable PointInTimeReference pointInTime,
     List<MoreLikeThis.Clause> moreLikeThisClauses,
     List<KnnClause> knnClauses,
+    List<LtrClause> ltrClauses,
     @Nullable PipelineSelection pipeline,
     @Nullable Long nowMillis,
     boolean sumsStatistics) {
@@ -79,6 +81,12 @@ public record ParsedSearch(
         /* isDerived= */ true);
   }
 
+  /** Returns this search with {@code replacements} in place of its {@link #ltrClauses}. */
+  public ParsedSearch replaceLtrClauses(List<WrappedQuery> replacements) {
+    ParsedSearch replaced = replaceKnnClauses(replacements).withNowMillis(nowMillis);
+    return sumsStatistics ? replaced.withSummedStatistics() : replaced;
+  }
+
   /** Returns this search at the time that all searches of one request, scroll or job share. */
   public ParsedSearch withNowMillis(@Nullable Long epochMillis) {
     return new ParsedSearch(
@@ -90,6 +98,7 @@ public record ParsedSearch(
         pointInTime,
         moreLikeThisClauses,
         knnClauses,
+        ltrClauses,
         pipeline,
         epochMillis,
         sumsStatistics);
@@ -105,6 +114,7 @@ public record ParsedSearch(
         pointInTime,
         moreLikeThisClauses,
         knnClauses,
+        ltrClauses,
         pipeline,
         nowMillis,
         /* sumsStatistics= */ true);

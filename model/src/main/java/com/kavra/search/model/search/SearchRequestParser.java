@@ -53,7 +53,9 @@ public final class SearchRequestParser {
           "seq_no_primary_term",
           "highlight",
           "docvalue_fields",
-          "stored_fields");
+          "stored_fields",
+          "fields",
+          "script_fields");
   private static final List<SortKey> DEFAULT_SORT = List.of(new SortKey.Score(true));
 
   private final JsonCursor cursor;
@@ -69,7 +71,7 @@ public final class SearchRequestParser {
   private boolean trackScores;
   private boolean isProfiled;
   private @Nullable SourceFilter source;
-  private HitFields fields = HitFields.DEFAULT;
+  private final HitFields.Parser fields = new HitFields.Parser();
   private List<Suggestion> suggestions = List.of();
   private boolean version;
   private boolean seqNoPrimaryTerm;
@@ -138,6 +140,7 @@ public final class SearchRequestParser {
               parser.pointInTime,
               parser.queryParser.listMoreLikeThisClauses(),
               parser.queryParser.listKnnClauses(),
+              parser.queryParser.listLtrClauses(),
               parser.findPipeline(),
               /* nowMillis= */ null,
               /* sumsStatistics= */ false);
@@ -238,7 +241,7 @@ public final class SearchRequestParser {
         searchAfter,
         trackTotalHitsUpTo,
         trackScores,
-        requireNonNullElse(source, SourceFilter.ALL),
+        requireNonNullElse(source, fields.getDefaultSource()),
         version,
         seqNoPrimaryTerm,
         aggregations,
@@ -248,7 +251,7 @@ public final class SearchRequestParser {
         rescore,
         explain,
         innerRequests,
-        fields,
+        fields.build(),
         List.copyOf(namedQueries),
         isDerived,
         hybrid);
@@ -276,16 +279,13 @@ public final class SearchRequestParser {
       case "track_total_hits" -> trackTotalHitsUpTo = readTrackTotalHits();
       case "track_scores" -> trackScores = cursor.readBoolean();
       case "_source" -> source = SourceFilter.read(cursor);
-      case "docvalue_fields" -> fields = fields.readDocValueFields(cursor);
-      case "stored_fields" -> {
-        fields = fields.readStoredFields(cursor);
-        source =
-            requireNonNullElse(
-                source,
-                fields.storedFieldPatterns().contains("_source")
-                    ? SourceFilter.ALL
-                    : SourceFilter.NONE);
-      }
+      case "docvalue_fields",
+          "stored_fields",
+          "fields",
+          "script_fields",
+          "ext",
+          HitFields.QUERY_SCORES_KEY ->
+          fields.readOption(key, cursor);
       case "suggest" -> suggestions = SuggestionParser.readSuggestions(cursor);
       case "version" -> version = cursor.readBoolean();
       case "seq_no_primary_term" -> seqNoPrimaryTerm = cursor.readBoolean();
@@ -307,7 +307,7 @@ public final class SearchRequestParser {
         if (!isDerived) {
           throw rejectField("search", key);
         }
-        fields = fields.readHiddenSource(cursor);
+        fields.readOption(key, cursor);
       }
       default -> throw rejectField("search", key);
     }
@@ -353,9 +353,7 @@ public final class SearchRequestParser {
     if (collapse == null) {
       return;
     }
-    if (!rescoreStages.isEmpty()) {
-      throw ILLEGAL_ARGUMENT.createException("cannot use `collapse` in conjunction with `rescore`");
-    }
+
     // In any other order, a later page would repeat the groups of earlier ones.
     if (!searchAfter.isEmpty()
         && !(sort.size() == 1

@@ -37,6 +37,7 @@ import com.kavra.search.server.rest.RestApi;
 import com.kavra.search.server.rest.cluster.DocumentCounter;
 import com.kavra.search.server.rest.document.WriteEndpoints;
 import com.kavra.search.server.rest.job.JobEndpoints;
+import com.kavra.search.server.rest.ranking.RankingEndpoints;
 import com.kavra.search.server.rest.search.PointInTimeEndpoints;
 import com.kavra.search.server.rest.snapshot.RepositoryEndpoints;
 import com.kavra.search.server.rest.snapshot.SnapshotEndpoints;
@@ -312,6 +313,9 @@ final class NodeInstance implements Closeable {
     new RecoveryEndpoints(node.getRecoveryAdmin()).register(router);
     new ComparisonEndpoints(node.getComparisonAdmin()).register(router);
     new UpgradeEndpoints(node.getAdmin()).register(router);
+    new RankingEndpoints(
+            node.getMapSource(), node.getAdmin(), node.getRankingStore(), node.getSearchService())
+        .register(router);
     MonitoringApi.register(
         router,
         new StatisticsCollector(

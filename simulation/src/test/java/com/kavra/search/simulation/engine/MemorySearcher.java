@@ -1,5 +1,6 @@
 package com.kavra.search.simulation.engine;
 
+import com.google.common.primitives.Floats;
 import com.kavra.search.engine.DocumentState;
 import com.kavra.search.engine.EngineSnapshot;
 import com.kavra.search.engine.search.CompiledSearch;
@@ -20,15 +21,18 @@ import com.kavra.search.model.DocumentIds;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.job.JobCursor;
 import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.query.SearchQuery;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import com.kavra.search.model.vector.Neighbor;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Searches {@link MemorySnapshot}s. Every query but {@code knn} matches every live document. A
@@ -143,6 +147,32 @@ public final class MemorySearcher implements SnapshotSearcher {
                       new FetchedDocument(
                           it.id(), it.version(), it.sequenceNumber(), it.source(), Map.of()))
               .toList();
+        });
+  }
+
+  /** Every rescore query and every feature gives a document its value. */
+  @Override
+  public ResumableTask<float[][]> startRescore(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      int stageIndex,
+      long[] addresses) {
+    return createTask(
+        () -> {
+          List<DocumentState> allDocuments = getLiveDocuments(snapshot, _ -> true);
+          float[] values =
+              Floats.toArray(
+                  LongStream.of(addresses)
+                      .mapToObj(
+                          address -> Listing.readValue(allDocuments.get((int) address).source()))
+                      .toList());
+          int rowCount =
+              search.getRequest().rescore().stages().get(stageIndex).query()
+                      instanceof SearchQuery.Features features
+                  ? features.queriesByName().size()
+                  : 1;
+          return Collections.nCopies(rowCount, values).toArray(float[][]::new);
         });
   }
 

@@ -22,6 +22,10 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
   private static final String SORT = "\"sort\":[{\"price\":\"desc\"}]";
   private static final String FACET = "\"aggs\":{\"brands\":{\"terms\":{\"field\":\"brand\"}}}";
 
+  private static final String RESCORE =
+      "'docvalue_fields':['price'],'rescore':{'window_size':%d,'query':{'query_weight':0,'rescore_query':{'function_score':{'field_value_factor':{'field':'price'}}}}}"
+          .replace('\'', '"');
+
   ReadClient withTimeout(Duration timeout) {
     return new ReadClient(nodeIndex, client.withTimeout(timeout), indexName, recorder);
   }
@@ -87,7 +91,9 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
                       isHybrid(fromKey)
                           ? ListingVectors.formatHybridSearch(
                               fromKey, 2 * (toKey - fromKey), matches)
-                          : query,
+                          : isRescored(fromKey)
+                              ? query + "," + RESCORE.formatted(2 * (toKey - fromKey))
+                              : query,
                       page));
       case SORTED_SEARCH ->
           client.post(searchPath, "{%s,%s,%s,%s}".formatted(query, page, FACET, SORT));
@@ -113,6 +119,11 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
     return ListingVectors.isUsedBy(indexName) && (fromKey + nodeIndex) % 2 == 0;
   }
 
+  /** A third of the plain searches without vectors are rescored by their price. */
+  private boolean isRescored(int fromKey) {
+    return !ListingVectors.isUsedBy(indexName) && (fromKey + nodeIndex) % 3 == 0;
+  }
+
   private boolean isKnn(Read.Kind kind) {
     return ListingVectors.isUsedBy(indexName)
         && (kind == Read.Kind.SEARCH || kind == Read.Kind.SORTED_SEARCH);
@@ -134,6 +145,14 @@ record ReadClient(int nodeIndex, RestClient client, String indexName, HistoryRec
       Hit hit = parseHit(kind, hitJson);
       if (kind == Read.Kind.SEARCH && isKnn(kind) && !isHybrid(fromKey)) {
         ListingVectors.checkScore(hitJson, fromKey, hit.listing().textId());
+      }
+      if (kind == Read.Kind.SEARCH && isRescored(fromKey)) {
+        JsonNode price = hitJson.requiredAt("/_source/price");
+        checkArgument(
+            hitJson.required("_score").asFloat() == (float) price.asLong()
+                && hitJson.requiredAt("/fields/price/0").asLong() == price.asLong(),
+            "rescored score or doc value differs from _source: %s",
+            hitJson);
       }
       long value = kind.getSortValue(hit.listing());
       if (kind == Read.Kind.TOP_RELEVANCE_SEARCH) {

@@ -32,6 +32,7 @@ import com.kavra.search.model.IndexId;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.ranking.RankingModel;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.model.search.ScoreFusion;
@@ -40,6 +41,7 @@ import com.kavra.search.scheduler.SearchClass;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,7 +60,6 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private final StatisticsService statistics;
   private final @Nullable PointInTimeReference pointInTime;
   private final IndexTarget requestedTarget;
-  private final ParsedSearch search;
 
   private final TraceRecorder trace;
   private volatile SearchClass searchClass = SearchClass.SIMPLE;
@@ -68,6 +69,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   /** Replaced by the definition of {@link #pointInTime}, once that is known. */
   private IndexTarget target;
+
+  /** Replaced once its {@code sltr} queries are resolved. */
+  private ParsedSearch search;
+
+  /** Null until then. */
+  private @Nullable Map<String, RankingModel> modelsByName;
 
   private long nowMillis;
 
@@ -105,6 +112,16 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   @Override
   public CompletableFuture<SearchResponse> start(ReadScope scope, ClusterMap map) {
     startedScope = scope;
+    if (modelsByName == null && !search.ltrClauses().isEmpty()) {
+      return new LtrResolver(service.getEnvironment().rankings(), scope, search)
+          .resolveSearch(map)
+          .thenCompose(
+              resolution -> {
+                search = resolution.search();
+                modelsByName = resolution.modelsByName();
+                return start(scope, map);
+              });
+    }
     repeatCount = 0;
     samplesValues = false;
     if (pointInTime != null) {
@@ -571,7 +588,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     }
     if (pointInTime != null || confirmStatistics(indices, results)) {
       NodeResults nodes = new NodeResults(context, query, results);
-      ResultPhases phases = new ResultPhases(context, indices, nodes, fusion);
+      ResultPhases phases =
+          new ResultPhases(
+              context, indices, nodes, fusion, requireNonNullElse(modelsByName, Map.of()));
       return new GroupPhase(context, phases, nodes)
           .createResponse()
           .thenCompose(

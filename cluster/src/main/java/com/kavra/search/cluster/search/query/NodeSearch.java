@@ -135,6 +135,27 @@ final class NodeSearch {
     return Futures.collectAll(results).thenCompose(this::mergeResults);
   }
 
+  /** Computes the scores or the features of some hits of a rescore window. */
+  CompletableFuture<QueryMessages.WindowScores> scoreWindow(QueryMessages.WindowPart part) {
+    ShardView view = read.getViews().get(part.viewIndex());
+    return read.submitTask(
+            view,
+            request.searchClass(),
+            () ->
+                searcher.startRescore(
+                    getCompiledSearch(),
+                    statistics,
+                    view.snapshot().engine(),
+                    part.stageIndex(),
+                    part.addresses()))
+        .thenApply(
+            rows -> {
+              QueryMessages.WindowScores scores = new QueryMessages.WindowScores(List.of(rows));
+              read.releaseLocalReply(scores::estimateMemoryBytes);
+              return scores;
+            });
+  }
+
   /** Computes the buckets of {@code selection}. */
   CompletableFuture<QueryResult> aggregateTerms(TermsSelection selection) {
     read.releaseMemoryBeyond(estimateRetainedBytes());
@@ -354,7 +375,8 @@ final class NodeSearch {
     if (isAnswer(merged)) {
       return new ResultMerger(search).getPage(merged.result());
     }
-    if (request.limits().fetchMode() != QueryLimits.FetchMode.CANDIDATES) {
+    if (request.limits().fetchMode() != QueryLimits.FetchMode.CANDIDATES
+        || search.rescore() != null) {
       return List.of();
     }
     List<RankedHit> hits = merged.result().hits();

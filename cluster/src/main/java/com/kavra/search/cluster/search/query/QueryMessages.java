@@ -16,6 +16,8 @@ import com.kavra.search.engine.search.result.TermsSelection;
 import com.kavra.search.model.codec.Codec;
 import com.kavra.search.transport.Lane;
 import com.kavra.search.transport.MessageType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +93,61 @@ public final class QueryMessages {
           "search.fetch_group_hits",
           FollowUp.createCodec(GroupHits.CODEC),
           QueryReply.DOCUMENTS_CODEC);
+
+  /**
+   * The response is the result of {@link SnapshotSearcher#startRescore}. Needs feature version 6.
+   */
+  public static final MessageType<FollowUp<WindowPart>, WindowScores> RESCORE =
+      new MessageType<>(
+          "search.rescore", FollowUp.createCodec(WindowPart.CODEC), WindowScores.CODEC);
+
+  /** The hits of a rescore stage's window that are in one of a node's snapshots. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record WindowPart(int stageIndex, int viewIndex, long[] addresses) {
+    static final Codec<WindowPart> CODEC =
+        Codec.of(
+            (writer, part) ->
+                ReadMessages.COUNTS_CODEC.write(
+                    writer.writeVarInt(part.stageIndex).writeVarInt(part.viewIndex),
+                    part.addresses),
+            reader ->
+                new WindowPart(
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    ReadMessages.COUNTS_CODEC.read(reader)));
+  }
+
+  /** For each query of a rescore stage, the score of each hit of a {@link WindowPart}. */
+  public record WindowScores(List<float[]> rows) {
+    static final Codec<WindowScores> CODEC =
+        Codec.of(
+            (writer, scores) ->
+                writer.writeList(
+                    scores.rows,
+                    (_, row) -> {
+                      ByteBuffer bytes =
+                          ByteBuffer.allocate(Float.BYTES * row.length)
+                              .order(ByteOrder.LITTLE_ENDIAN);
+                      bytes.asFloatBuffer().put(row);
+                      writer.writeByteArray(bytes.array());
+                    }),
+            reader ->
+                new WindowScores(
+                    reader.readList(
+                        _ -> {
+                          byte[] bytes = reader.readByteArray();
+                          float[] row = new float[bytes.length / Float.BYTES];
+                          ByteBuffer.wrap(bytes)
+                              .order(ByteOrder.LITTLE_ENDIAN)
+                              .asFloatBuffer()
+                              .get(row);
+                          return row;
+                        })));
+
+    long estimateMemoryBytes() {
+      return rows.stream().mapToLong(row -> (long) Float.BYTES * row.length).sum();
+    }
+  }
 
   /** The collapsed groups of a page, and the fallback fields of their {@link GroupSearch}. */
   public record GroupSelection(List<SortValue> keys, FallbackFields fallbackFields) {

@@ -103,6 +103,7 @@ public final class QueryService {
     registerFollowUp(QueryMessages.EXTEND, NodeSearch::extendResult);
     registerFollowUp(QueryMessages.AGGREGATE, NodeSearch::aggregateTerms);
     registerFollowUp(QueryMessages.FETCH, NodeSearch::fetchDocuments);
+    registerFollowUp(QueryMessages.RESCORE, NodeSearch::scoreWindow);
     registerFollowUp(QueryMessages.SEARCH_GROUPS, NodeSearch::searchGroups);
     registerFollowUp(QueryMessages.FETCH_GROUP_HITS, NodeSearch::fetchGroupHits);
     environment.mapSource().addListener(documentSizes::retainIndices);

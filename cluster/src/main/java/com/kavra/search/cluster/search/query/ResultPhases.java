@@ -17,6 +17,7 @@ import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.FusedRanking;
 import com.kavra.search.engine.search.result.QueryResult;
 import com.kavra.search.engine.search.result.RankedHit;
+import com.kavra.search.engine.search.result.RescoredRanking;
 import com.kavra.search.engine.search.result.ResultMerger;
 import com.kavra.search.engine.search.result.TermsResolver;
 import com.kavra.search.engine.search.result.TermsSelection;
@@ -24,7 +25,9 @@ import com.kavra.search.engine.search.result.ValueDistribution;
 import com.kavra.search.model.FeatureVersion;
 import com.kavra.search.model.IndexId;
 import com.kavra.search.model.cluster.IndexMetadata;
+import com.kavra.search.model.ranking.RankingModel;
 import com.kavra.search.model.search.Aggregation;
+import com.kavra.search.model.search.Rescore;
 import com.kavra.search.model.search.ScoreFusion;
 import com.kavra.search.model.search.SearchRequest;
 import java.util.ArrayList;
@@ -41,10 +44,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * merge -- a result ends too early --&gt; extend it, and fetch the probable page --&gt; merge
- * merge -- the page and the total are certain --&gt; fetch
+ * merge -- the page and the total are certain --&gt; rescore, if requested --&gt; fetch
  * fetch -- the page has all its documents --&gt; resolve terms aggregations
  * resolve --&gt; fetch the hits of top_hits aggregations --&gt; response
- * fetch, resolve -- a result was replaced --&gt; merge
+ * rescore, fetch, resolve -- a result was replaced --&gt; merge
  * </pre>
  */
 final class ResultPhases {
@@ -60,13 +63,22 @@ final class ResultPhases {
   private final int shardCount;
   private final NodeResults nodes;
   private final ScoreFusion fusion;
+  private final Map<String, RankingModel> modelsByName;
   private volatile boolean needsSamples;
 
   /** Of the latest merge of a hybrid search. */
   private volatile @Nullable FusedRanking fused;
 
+  /** Of the latest merge of a search with {@code rescore}. */
+  private volatile @Nullable RescoredRanking rescored;
+
   ResultPhases(
-      SearchContext context, List<SearchedIndex> indices, NodeResults nodes, ScoreFusion fusion) {
+      SearchContext context,
+      List<SearchedIndex> indices,
+      NodeResults nodes,
+      ScoreFusion fusion,
+      Map<String, RankingModel> modelsByName) {
+    this.modelsByName = modelsByName;
     this.fusion = fusion;
     this.context = context;
     this.indices = indices;
@@ -92,13 +104,36 @@ final class ResultPhases {
                 }
                 return Futures.collectUntilFailure(extensions).thenCompose(_ -> createResponse());
               }
-              return Futures.collectUntilFailure(fetchPage(results, merged))
-                  .thenCompose(
-                      answered ->
-                          answered.contains(false)
-                              ? createResponse()
-                              : reduceAggregations(results, merged));
+              Rescore rescore = request.rescore();
+              return rescore == null
+                  ? finishPage(results, merged)
+                  : rescoreHits(results, new RescoredRanking(rescore, merged));
             });
+  }
+
+  private CompletableFuture<SearchResponse> rescoreHits(
+      List<NodeResult> results, RescoredRanking ranking) {
+    rescored = ranking;
+    return new RescorePhase(context, nodes, results, modelsByName, ranking)
+        .runStages()
+        .thenCompose(
+            isFinished -> isFinished ? finishPage(results, ranking.toResult()) : createResponse());
+  }
+
+  private CompletableFuture<SearchResponse> finishPage(
+      List<NodeResult> results, QueryResult merged) {
+    return Futures.collectUntilFailure(fetchPage(results, merged))
+        .thenCompose(
+            answered ->
+                answered.contains(false) ? createResponse() : reduceAggregations(results, merged));
+  }
+
+  private FetchedDocument explainHit(int pageIndex, RankedHit hit, FetchedDocument document) {
+    FusedRanking fusedRanking = fused;
+    RescoredRanking rescoredRanking = rescored;
+    FetchedDocument explained =
+        fusedRanking == null ? document : fusedRanking.explainHit(hit, document);
+    return rescoredRanking == null ? explained : rescoredRanking.explainHit(pageIndex, explained);
   }
 
   /** Returns whether the percentiles of the finished response need a search that samples values. */
@@ -296,9 +331,10 @@ final class ResultPhases {
     for (RankedHit hit : page) {
       NodeResult result = results.get(ReplyMerge.getResultIndex(hit));
       FetchedDocument document = requireNonNull(result.findDocument(ReplyMerge.getHitIndex(hit)));
-      FusedRanking ranking = request.explain() ? fused : null;
+
       hits.add(
-          createHit(result, hit, ranking == null ? document : ranking.explainHit(hit, document)));
+          createHit(
+              result, hit, request.explain() ? explainHit(hits.size(), hit, document) : document));
     }
     if (results.size() > 1 && !hits.isEmpty() && request.source().fetch()) {
       context.service().getDocumentSizes().recordPage(page.getFirst().indexId(), hits);
@@ -309,7 +345,7 @@ final class ResultPhases {
         SearchedIndex.collectAliasFilters(indices),
         shardCount,
         merger.getTotalHits(merged),
-        merger.getMaxScore(merged),
+        merged.maxScore(),
         hits,
         aggregations,
         aggregatedHits,

@@ -175,4 +175,14 @@ final class FakeSearcher implements SnapshotSearcher {
       }
     };
   }
+
+  @Override
+  public ResumableTask<float[][]> startRescore(
+      CompiledSearch search,
+      long[] statistics,
+      EngineSnapshot snapshot,
+      int stageIndex,
+      long[] addresses) {
+    throw new UnsupportedOperationException("no test uses [rescore]");
+  }
 }

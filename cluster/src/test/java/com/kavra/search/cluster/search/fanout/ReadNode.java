@@ -1,6 +1,7 @@
 package com.kavra.search.cluster.search.fanout;
 
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.ranking.RankingSource;
 import com.kavra.search.cluster.search.SearchEnvironment;
 import com.kavra.search.cluster.search.WaveSettings;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -135,6 +136,7 @@ final class ReadNode implements ClusterMapSource, Scheduler {
         this,
         searcher,
         _ -> CompletableFuture.completedFuture(Optional.empty()),
+        RankingSource.NONE,
         WaveSettings.DEFAULT,
         /* tombstoneRetention= */ Duration.ofSeconds(1),
         cluster.simulator.getRandom());

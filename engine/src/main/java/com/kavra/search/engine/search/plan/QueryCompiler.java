@@ -200,6 +200,16 @@ public final class QueryCompiler {
           throw ErrorType.INVALID_QUERY.createException(
               "[knn] is not supported in this part of a request");
       case SearchQuery.Neighbors neighbors -> compileNeighbors(neighbors, boost);
+      case SearchQuery.Ltr _ ->
+          throw ErrorType.INVALID_QUERY.createException(
+              "[sltr] is not supported in this part of a request");
+      case SearchQuery.Features features -> {
+        if (features.model() != null && boost.isScoring()) {
+          throw ErrorType.INVALID_QUERY.createException(
+              "[sltr] scores with a [model] only as the whole [rescore_query]");
+        }
+        yield new QueryPlan.All();
+      }
       case SearchQuery.Bool bool -> compileBool(bool, boost);
       case SearchQuery.ConstantScore constant ->
           boost.scoreConstantly(compileFilter(constant.filter()));

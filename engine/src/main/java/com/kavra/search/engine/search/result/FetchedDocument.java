@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param highlights fragments by field name, in the order of the request; empty if there are none
  * @param explanations if the request asks for them, those of the query, of each rescore query, and
  *     of each query of a {@code hybrid}
- * @param fields the JSON object of the {@code docvalue_fields}; null if there are none
+ * @param fields the JSON object of the hit's {@code fields}; null if there are none
+ * @param queryScores those of {@code matchedQueries} if the request asks for them
  */
 public record FetchedDocument(
     String id,
@@ -28,10 +29,12 @@ public record FetchedDocument(
     List<Explanation> explanations,
     NestedContent nested,
     byte @Nullable [] fields,
-    List<String> matchedQueries) {
+    List<String> matchedQueries,
+    List<Float> queryScores) {
   // Flags in one byte, which was a boolean for the fields in feature version 3.
   private static final int HAS_FIELDS = 1;
   private static final int HAS_MATCHED_QUERIES = 2;
+  private static final int HAS_QUERY_SCORES = 4;
 
   private static final long OBJECT_BYTES = 96;
 
@@ -44,27 +47,64 @@ public record FetchedDocument(
       long seqNo,
       byte @Nullable [] source,
       Map<String, List<String>> highlights) {
-    this(id, version, seqNo, source, highlights, List.of(), NestedContent.NONE, null, List.of());
+    this(
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        List.of(),
+        NestedContent.NONE,
+        null,
+        List.of(),
+        List.of());
   }
 
   public FetchedDocument withExplanations(List<Explanation> newExplanations) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, newExplanations, nested, fields, matchedQueries);
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        newExplanations,
+        nested,
+        fields,
+        matchedQueries,
+        queryScores);
   }
 
   public FetchedDocument withNestedContent(NestedContent content) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, explanations, content, fields, matchedQueries);
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        explanations,
+        content,
+        fields,
+        matchedQueries,
+        queryScores);
   }
 
   public FetchedDocument withFields(byte @Nullable [] newFields) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, explanations, nested, newFields, matchedQueries);
+        id,
+        version,
+        seqNo,
+        source,
+        highlights,
+        explanations,
+        nested,
+        newFields,
+        matchedQueries,
+        queryScores);
   }
 
-  public FetchedDocument withMatchedQueries(List<String> names) {
+  public FetchedDocument withMatchedQueries(List<String> names, List<Float> scores) {
     return new FetchedDocument(
-        id, version, seqNo, source, highlights, explanations, nested, fields, names);
+        id, version, seqNo, source, highlights, explanations, nested, fields, names, scores);
   }
 
   /** Returns what one of {@code matchedQueries} adds to {@link #estimateMemoryBytes}. */
@@ -109,12 +149,17 @@ public record FetchedDocument(
     document.nested.writeTo(writer);
     boolean hasNames = !document.matchedQueries.isEmpty();
     writer.writeByte(
-        (document.fields == null ? 0 : HAS_FIELDS) | (hasNames ? HAS_MATCHED_QUERIES : 0));
+        (document.fields == null ? 0 : HAS_FIELDS)
+            | (hasNames ? HAS_MATCHED_QUERIES : 0)
+            | (document.queryScores.isEmpty() ? 0 : HAS_QUERY_SCORES));
     if (document.fields != null) {
       writer.writeByteArray(document.fields);
     }
     if (hasNames) {
       writer.writeList(document.matchedQueries, BinaryWriter::writeString);
+    }
+    if (!document.queryScores.isEmpty()) {
+      writer.writeList(document.queryScores, BinaryWriter::writeFloat);
     }
   }
 
@@ -140,6 +185,7 @@ public record FetchedDocument(
         explanations,
         nested,
         (flags & HAS_FIELDS) == 0 ? null : reader.readByteArray(),
-        (flags & HAS_MATCHED_QUERIES) == 0 ? List.of() : reader.readList(BinaryReader::readString));
+        (flags & HAS_MATCHED_QUERIES) == 0 ? List.of() : reader.readList(BinaryReader::readString),
+        (flags & HAS_QUERY_SCORES) == 0 ? List.of() : reader.readList(BinaryReader::readFloat));
   }
 }

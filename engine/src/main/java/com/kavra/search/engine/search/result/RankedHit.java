@@ -14,8 +14,8 @@ import java.util.List;
  * @param tieKey the hash of {@code _id}; of two otherwise equal hits the smaller key is first (I7)
  * @param indexId breaks the tie between documents with one id in several indices
  * @param sortValues one for each sort key of the request, followed by the key of a collapsed group
- *     or by the score of each rescore query, which is a string with the reason if that query fails
- *     on the hit
+ *     or, below feature version 6, by the score of each rescore query, which is a string with the
+ *     reason if that query fails on the hit
  */
 public record RankedHit(
     int sourceOrdinal,

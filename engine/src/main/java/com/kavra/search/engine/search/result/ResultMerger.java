@@ -1,8 +1,6 @@
 package com.kavra.search.engine.search.result;
 
-import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.FeatureVersion;
-import com.kavra.search.model.search.Rescore;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SortKey;
 import java.util.ArrayList;
@@ -61,43 +59,7 @@ public final class ResultMerger {
   /** Returns the hits from {@code from} on, which are the ones to fetch. */
   public List<RankedHit> getPage(QueryResult result) {
     List<RankedHit> hits = result.hits();
-    Rescore rescore = request.rescore();
-    if (rescore != null) {
-      return rescoreHits(rescore, hits).stream()
-          .skip(rescore.from())
-          .limit(rescore.size())
-          .toList();
-    }
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
-  }
-
-  /** Returns {@code hits.max_score}, which is NaN if there are no hits or it is not tracked. */
-  public float getMaxScore(QueryResult result) {
-    return request.rescore() == null || result.hits().isEmpty()
-        ? result.maxScore()
-        : rescoreHits(request.rescore(), result.hits()).getFirst().score();
-  }
-
-  /** Windows are cut from the merged hits, so that they do not depend on placement (I7). */
-  private static List<RankedHit> rescoreHits(Rescore rescore, List<RankedHit> hits) {
-    List<RankedHit> rescored = new ArrayList<>(hits);
-    for (int stageIndex = 0; stageIndex < rescore.stages().size(); stageIndex++) {
-      Rescore.Stage stage = rescore.stages().get(stageIndex);
-      for (int rank = 0; rank < rescored.size(); rank++) {
-        RankedHit hit = rescored.get(rank);
-        List<SortValue> queryScores = new ArrayList<>(hit.sortValues());
-        if (rank >= stage.windowSize()) {
-          queryScores.set(stageIndex, new SortValue.Missing());
-        } else if (queryScores.get(stageIndex) instanceof SortValue.OfString(String reason)) {
-          throw ErrorType.ILLEGAL_ARGUMENT.createException("%s", reason);
-        }
-        float score =
-            stage.combineScores(hit.score(), (float) queryScores.get(stageIndex).toDouble());
-        rescored.set(rank, hit.withSortValues(queryScores).withScore(score));
-      }
-      rescored.sort((left, right) -> compareHits(List.of(), left, right));
-    }
-    return rescored;
   }
 
   /**

@@ -11,6 +11,7 @@ import com.kavra.search.model.script.SearchScript;
 import com.kavra.search.model.script.SimdEvaluator;
 import com.kavra.search.scheduler.CurrentTask;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A search script with the fields of one leaf. Not thread-safe. */
 public final class LeafScript {
@@ -55,6 +56,12 @@ public final class LeafScript {
   public double interpretNumber(int document, float score) {
     CurrentTask.pollPreemption();
     return script.interpretNumber(fields, document, score);
+  }
+
+  /** See {@link SearchScript#interpretValues}. */
+  public List<?> interpretValues(int document, Supplier<byte[]> source) {
+    CurrentTask.pollPreemption();
+    return script.interpretValues(fields, document, source);
   }
 
   /** Returns the text of the result for one document, or throws a 400. */

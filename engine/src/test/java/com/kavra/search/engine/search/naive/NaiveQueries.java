@@ -62,6 +62,8 @@ final class NaiveQueries {
           SearchQuery.QueryString _,
           SearchQuery.Similar _,
           SearchQuery.Knn _,
+          SearchQuery.Ltr _,
+          SearchQuery.Features _,
           SearchQuery.Neighbors _,
           SearchQuery.Regexp _ ->
           throw new UnsupportedOperationException("not modelled: " + query);

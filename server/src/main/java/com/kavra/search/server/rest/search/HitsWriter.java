@@ -2,7 +2,6 @@ package com.kavra.search.server.rest.search;
 
 import com.google.common.collect.Streams;
 import com.kavra.search.cluster.search.SearchResponse;
-import com.kavra.search.engine.search.result.Explanation;
 import com.kavra.search.engine.search.result.FetchedDocument;
 import com.kavra.search.engine.search.result.NestedContent;
 import com.kavra.search.engine.search.result.SortValue;
@@ -102,7 +101,14 @@ record HitsWriter(
       json.writeEndArray();
     }
     writeFields(hit);
-    if (!document.matchedQueries().isEmpty()) {
+    if (!document.queryScores().isEmpty()) {
+      json.writeObjectPropertyStart("matched_queries");
+      Streams.forEachPair(
+          document.matchedQueries().stream(),
+          document.queryScores().stream(),
+          json::writeNumberProperty);
+      json.writeEndObject();
+    } else if (!document.matchedQueries().isEmpty()) {
       json.writeArrayPropertyStart("matched_queries");
       document.matchedQueries().forEach(json::writeString);
       json.writeEndArray();
@@ -111,9 +117,7 @@ record HitsWriter(
       writeAllInnerHits(hit);
     }
     if (request.explain()) {
-      json.writePOJOProperty(
-          "_explanation",
-          Explanation.explainHit(request.rescore(), hit.rank(), document.explanations()));
+      json.writePOJOProperty("_explanation", document.explanations().getFirst());
     }
     json.writeEndObject();
   }
@@ -137,7 +141,7 @@ record HitsWriter(
     }
   }
 
-  /** Writes the {@code docvalue_fields}, and the key of a collapsed group. */
+  /** Writes the requested fields, and the key of a collapsed group. */
   private void writeFields(SearchResponse.Hit hit) {
     byte[] docValues = hit.document().fields();
     Collapse collapse = request.collapse();

@@ -179,7 +179,8 @@ record ScrollCursor(
   static ObjectNode createListingBody(ObjectNode body) {
     return body.deepCopy()
         .put("_source", false)
-        .without(List.of("highlight", "explain", "docvalue_fields"));
+        .without(
+            List.of("highlight", "explain", "docvalue_fields", "fields", "script_fields", "ext"));
   }
 
   /** Returns the current versions of those of {@code keys} that match, in their order. */

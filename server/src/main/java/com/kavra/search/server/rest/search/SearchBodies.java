@@ -8,6 +8,7 @@ import com.kavra.search.model.codec.Json;
 import com.kavra.search.model.codec.JsonCursor;
 import com.kavra.search.model.codec.RequestTrees;
 import com.kavra.search.model.mapping.SourceFilter;
+import com.kavra.search.model.search.HitFields;
 import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.SearchRequest;
 import com.kavra.search.model.search.SearchRequestParser;
@@ -33,7 +34,8 @@ public final class SearchBodies {
           "version",
           "seq_no_primary_term",
           "timeout",
-          "explain");
+          "explain",
+          HitFields.QUERY_SCORES_KEY);
 
   /**
    * {@code q} replaces the body's query with a {@code query_string}, and the others are its

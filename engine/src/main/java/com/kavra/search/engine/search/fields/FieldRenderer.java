@@ -1,0 +1,287 @@
+package com.kavra.search.engine.search.fields;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Floats;
+import com.kavra.search.engine.Leaf;
+import com.kavra.search.engine.analysis.IndexAnalyzers;
+import com.kavra.search.engine.search.cache.LeafContext;
+import com.kavra.search.engine.search.fields.RequestedFields.Target;
+import com.kavra.search.engine.search.script.LeafScript;
+import com.kavra.search.model.ErrorType;
+import com.kavra.search.model.FeatureVersion;
+import com.kavra.search.model.KavraException;
+import com.kavra.search.model.codec.Json;
+import com.kavra.search.model.document.FieldValue;
+import com.kavra.search.model.geo.GeoPoint;
+import com.kavra.search.model.geo.GeoPointParser;
+import com.kavra.search.model.mapping.FieldMapping;
+import com.kavra.search.model.mapping.FieldType;
+import com.kavra.search.model.mapping.IndexSchema;
+import com.kavra.search.model.mapping.NestedLevels;
+import com.kavra.search.model.mapping.SourceFilter;
+import com.kavra.search.model.script.SearchScript;
+import com.kavra.search.model.search.HitFields;
+import com.kavra.search.scheduler.CurrentTask;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
+
+/**
+ * Renders the {@code docvalue_fields}, {@code script_fields} and {@code fields} of hits. Immutable.
+ */
+public final class FieldRenderer {
+  private static final ObjectWriter VALUE_WRITER =
+      Json.MAPPER.rebuild().disable(SerializationFeature.WRAP_EXCEPTIONS).build().writer();
+
+  /** The objects of {@code params._source}, for each byte of its JSON. */
+  private static final long PARSED_SOURCE_BYTES_PER_BYTE = 32;
+
+  private final IndexSchema schema;
+  private final String level;
+  private final SourceFilter mappedSource;
+  private final IndexAnalyzers analyzers;
+  private final RequestedFields docValues;
+  private final RequestedFields sourceFields;
+  private final SourceValues sourceValues;
+  private final List<HitFields.ScriptedField> scriptFields;
+  private final List<SearchScript> scripts;
+
+  private FieldRenderer(
+      HitFields fields, IndexSchema schema, String level, SourceFilter mappedSource) {
+    this.schema = schema;
+    this.level = level;
+    this.mappedSource = mappedSource;
+    analyzers = IndexAnalyzers.forSettings(schema.analysis());
+    docValues = RequestedFields.resolveDocValues(fields.docValueFields(), schema, level);
+    sourceFields = RequestedFields.resolveSourceFields(fields.sourceFields(), schema, level);
+    sourceValues = new SourceValues(schema, mappedSource, sourceFields.getTargets());
+    scriptFields = fields.scriptFields();
+    scripts =
+        scriptFields.stream()
+            .map(
+                field ->
+                    LeafScript.compileScript(
+                        field.script(), schema.mapping(), schema.featureVersion()))
+            .toList();
+  }
+
+  /**
+   * Resolves {@code fields} for hits in {@code level}, or throws a 400. Returns null if it has none
+   * of the three options.
+   *
+   * @param mappedSource the part of the source that a response may show
+   */
+  public static @Nullable FieldRenderer compile(
+      HitFields fields, IndexSchema schema, String level, SourceFilter mappedSource) {
+    if (!fields.sourceFields().isEmpty() || !fields.scriptFields().isEmpty()) {
+      schema.featureVersion().checkSupports(FeatureVersion.V6, "[fields] or [script_fields]");
+    } else if (fields.docValueFields().isEmpty()) {
+      return null;
+    }
+    return new FieldRenderer(fields, schema, level, mappedSource);
+  }
+
+  /** Returns whether each hit's source is read. */
+  public boolean readsSource() {
+    return !sourceFields.getTargets().isEmpty();
+  }
+
+  /**
+   * Returns the renderer for {@code context}, which is of the hits' level and is never suspended.
+   */
+  public LeafRenderer openLeaf(LeafContext context) {
+    return new LeafRenderer(context);
+  }
+
+  /** The renderer in one leaf. Not thread-safe. */
+  public final class LeafRenderer {
+    private final Leaf leaf;
+
+    /** By target of the doc values; null where they are derived from the source. */
+    private final List<@Nullable DocValueReader> readers = new ArrayList<>();
+
+    private final SourceValues derivedDocValues;
+    private final List<LeafScript> leafScripts;
+    private long reservedBytes;
+
+    private LeafRenderer(LeafContext context) {
+      leaf = context.getLeaf();
+      // The index of a field that lacks values fails every read.
+      boolean readsIndex =
+          level.equals(NestedLevels.ROOT)
+              && schema.featureVersion().isAtLeast(FeatureVersion.V6)
+              && context.getSnapshot().getIncompleteDocumentIds().isEmpty();
+      List<Target> derivedTargets = new ArrayList<>();
+      for (Target target : docValues.getTargets()) {
+        DocValueReader reader = readsIndex ? DocValueReader.tryOpen(target, context) : null;
+        readers.add(reader);
+        if (reader == null) {
+          derivedTargets.add(target);
+        }
+      }
+      derivedDocValues = new SourceValues(schema, SourceFilter.ALL, derivedTargets);
+      leafScripts = scripts.stream().map(script -> new LeafScript(script, context)).toList();
+    }
+
+    /** Returns a JSON object with an array for each field that has a value, or null if none has. */
+    public byte @Nullable [] renderFields(int document) {
+      Map<String, List<?>> valuesByName = LinkedHashMap.newLinkedHashMap(readers.size());
+      addDocValues(document, valuesByName);
+      addScriptFields(document, valuesByName);
+      addSourceFields(document, valuesByName);
+      byte[] json = valuesByName.isEmpty() ? null : encodeFields(valuesByName);
+      if (reservedBytes > 0) {
+        CurrentTask.releaseMemory(reservedBytes);
+        reservedBytes = 0;
+      }
+      return json;
+    }
+
+    /** A field that is requested twice, as in two formats, has its values twice. */
+    private void addDocValues(int document, Map<String, List<?>> valuesByName) {
+      docValues.addMetadata(leaf, document, valuesByName);
+      LongConsumer reserver = this::reserveMemory;
+      Map<Integer, List<FieldValue>> parsed =
+          derivedDocValues.parseValues(leaf, document, reserver);
+      for (int i = 0; i < readers.size(); i++) {
+        Target target = docValues.getTargets().get(i);
+        DocValueReader reader = readers.get(i);
+        List<?> values =
+            reader != null
+                ? reader.readValues(document, reserver)
+                : deriveDocValues(target, selectValues(parsed, target));
+        if (!values.isEmpty()) {
+          valuesByName.merge(
+              target.name(),
+              values,
+              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+        }
+      }
+    }
+
+    private void addScriptFields(int document, Map<String, List<?>> valuesByName) {
+      for (int i = 0; i < leafScripts.size(); i++) {
+        try {
+          List<?> values =
+              leafScripts.get(i).interpretValues(document, () -> readScriptSource(document));
+          if (!values.isEmpty()) {
+            reserveMemory(SourceValues.VALUE_BYTES * values.size());
+            valuesByName.putIfAbsent(scriptFields.get(i).name(), values);
+          }
+        } catch (KavraException e) {
+          if (!scriptFields.get(i).ignoresFailure() || e.getType() != ErrorType.ILLEGAL_ARGUMENT) {
+            throw e;
+          }
+        }
+      }
+    }
+
+    private byte[] readScriptSource(int document) {
+      byte[] source =
+          mappedSource.applyAtPath(level, leaf.getSource(document), CurrentTask::pollPreemption);
+      reserveMemory(
+          Math.min(PARSED_SOURCE_BYTES_PER_BYTE * source.length, Json.estimateParsedBytes(source)));
+      return source;
+    }
+
+    private void addSourceFields(int document, Map<String, List<?>> valuesByName) {
+      sourceFields.addMetadata(leaf, document, valuesByName);
+      Map<Integer, List<FieldValue>> parsed =
+          sourceValues.parseValues(leaf, document, this::reserveMemory);
+      for (Target target : sourceFields.getTargets()) {
+        List<Object> values = new ArrayList<>(0);
+        for (FieldValue value : selectValues(parsed, target)) {
+          if (value.vector() != null) {
+            values.addAll(Floats.asList(value.vector()));
+          } else {
+            values.add(renderSourceValue(target, value));
+          }
+        }
+        if (!values.isEmpty()) {
+          valuesByName.put(target.name(), values);
+        }
+      }
+    }
+
+    private List<FieldValue> selectValues(Map<Integer, List<FieldValue>> parsed, Target target) {
+      List<FieldValue> values = parsed.getOrDefault(target.field().ordinal(), List.of());
+      CurrentTask.pollPreemption();
+      if (!values.isEmpty()) {
+        reserveMemory(SourceValues.VALUE_BYTES * values.size());
+      }
+      return values;
+    }
+
+    private void reserveMemory(long byteCount) {
+      CurrentTask.reserveMemory(byteCount);
+      reservedBytes += byteCount;
+    }
+  }
+
+  private List<?> deriveDocValues(Target target, List<FieldValue> values) {
+    FieldMapping field = target.field();
+    if (field.type() == FieldType.KEYWORD) {
+      return values.stream()
+          .map(value -> new BytesRef(analyzers.normalizeValue(field, value.text())))
+          .sorted()
+          .distinct()
+          .map(BytesRef::utf8ToString)
+          .toList();
+    }
+    return values.stream()
+        .mapToLong(FieldValue::number)
+        .sorted()
+        .mapToObj(
+            number -> field.getColumnHandler().renderDocValue(field, number, target.dateFormat()))
+        .toList();
+  }
+
+  private Object renderSourceValue(Target target, FieldValue value) {
+    FieldMapping field = target.field();
+    return switch (field.type()) {
+      case KEYWORD -> analyzers.normalizeValue(field, value.text());
+      case FLOAT -> (float) field.decodeValue(value.number());
+      case GEO_POINT -> {
+        GeoPoint point = GeoPointParser.parsePoint(value.text());
+        yield ImmutableMap.of(
+            "type", "Point", "coordinates", List.of(point.longitude(), point.latitude()));
+      }
+      default ->
+          field.hasColumn()
+              ? field.getColumnHandler().renderDocValue(field, value.number(), target.dateFormat())
+              : value.text();
+    };
+  }
+
+  private static byte[] encodeFields(Map<String, List<?>> valuesByName) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream(32 * valuesByName.size());
+    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
+      json.writeStartObject();
+      for (Map.Entry<String, List<?>> field : valuesByName.entrySet()) {
+        CurrentTask.pollPreemption();
+        json.writeArrayPropertyStart(field.getKey());
+        for (Object value : field.getValue()) {
+          switch (value) {
+            case String text -> json.writeString(text);
+            case Long number -> json.writeNumber(number);
+            case Double number -> json.writeNumber(number);
+            case Boolean flag -> json.writeBoolean(flag);
+            case null, default -> VALUE_WRITER.writeValue(json, value);
+          }
+        }
+        json.writeEndArray();
+      }
+      json.writeEndObject();
+    }
+    return output.toByteArray();
+  }
+}
