@@ -37,7 +37,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Sorted leads, and the cost of a query on real nodes](sorted-leads.md)
 - [The forward index as a file](forward-index-file.md)
 - [Leads from signatures, and builds ahead of searches](prebuilt-leads.md)
-- [Vector search](vector-search.md), [hybrid search](hybrid-search.md)
+- [Vector search](vector-search.md), [hybrid search](hybrid-search.md), [ranking models](ranking-models.md)
 - [Postings format](postings-format.md)
 - [Block postings](block-postings.md)
 - [An index of co-occurring terms](cooccurrence-index.md)

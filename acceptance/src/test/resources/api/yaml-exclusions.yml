@@ -12,6 +12,8 @@ adapted:
 excluded:
   - reason: Other field types
     cases:
+      - "search/330_fetch_fields: Test basic field retrieval"
+      - "search/330_fetch_fields: Test token count"
       - "suggest/*completion*: *"
       - "suggest/30_context: *"
       - "suggest/40_typed_keys: *"
@@ -67,7 +69,7 @@ excluded:
       - "search/150_rewrite_on_coordinator: *"
       - "search.aggregation/50_filter: *terms lookup*"
       - "index/80_geo_point: *"
-  - reason: "Other search features: two-level collapse, sliced scroll, profiles of clauses, index boosts, and stored fields"
+  - reason: "Other search features: two-level collapse, sliced scroll, the internals of profiles, index boosts, and stored fields"
     cases:
       - "*get/20_stored_fields: *"
       - "search/10_source_filtering: fields in body*"
@@ -81,6 +83,7 @@ excluded:
       - "get/70_source_filtering: *"
       - "search/30_limits: *_fields size limit"
       - "search/40_indices_boost: *"
+      - "search/330_fetch_fields: Test disable*"
   - reason: "Other settings, and the `_ignored` field"
     cases:
       - "indices.analyze/20_analyze_limit: *"
@@ -157,3 +160,6 @@ excluded:
       - "search.aggregation/190_percentiles_hdr_metric: Explicit Percents test"
       - "search.aggregation/190_percentiles_hdr_metric: Non-keyed test"
       - "search.aggregation/190_percentiles_hdr_metric: Negative values test"
+  - reason: The case expects an error for a combination that works here
+    cases:
+      - "search/110_field_collapsing: field collapsing and rescore"

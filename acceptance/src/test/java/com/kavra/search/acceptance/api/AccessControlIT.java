@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Splitter;
 import com.kavra.search.acceptance.HttpsClients;
 import com.kavra.search.acceptance.TestCluster;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** Keys that are limited to indices, and the reloading of keys and certificates. */
@@ -143,6 +148,47 @@ final class AccessControlIT {
                 .findValuesAsString("_index"))
         .containsExactlyInAnyOrderElementsOf(
             Splitter.on(' ').omitEmptyStrings().split(expectedIndices));
+  }
+
+  @Test
+  void keyHasItsOwnRateMetricsAndSlowLogLines() throws IOException {
+    Logger logger =
+        (Logger) LoggerFactory.getLogger("com.kavra.search.cluster.search.query.SlowLog");
+    ListAppender<ILoggingEvent> slowLog = new ListAppender<>();
+    slowLog.list = new CopyOnWriteArrayList<>();
+    slowLog.start();
+    logger.addAppender(slowLog);
+    sendRequest(admin, "PUT /catalogue/_settings {'search.slowlog.threshold.query.warn':'0ms'}")
+        .requireSuccess();
+    RestClient crawler = createClient(0, secrets, "crawler-key");
+    writeKeyFile("crawler-key", "'name':'crawler','role':'search','searches_per_second':0.0001");
+    try {
+      await().atMost(TIMEOUT).until(() -> crawler.get("/").isSuccess());
+
+      JsonNode first =
+          sendRequest(crawler, "POST /catalogue/_msearch {}\n{}\n{}\n{}\n").requireSuccess();
+      RestResponse second = crawler.get("/catalogue/_search");
+
+      assertThat(first.findValuesAsString("status")).containsExactly("200", "429");
+      assertThat(second.status()).isEqualTo(429);
+      assertThat(second.getErrorReason()).contains("[crawler]", "searches_per_second");
+      crawler.get("/catalogue/_doc/1").requireSuccess();
+      admin.get("/catalogue/_search").requireSuccess();
+      assertThat(admin.get("/metrics").body())
+          .contains(
+              "kavra_search_caller_answered_total{index=\"catalogue\",key=\"crawler\"} 1.0",
+              "kavra_search_caller_rejected_total{index=\"catalogue\",key=\"crawler\"} 1.0");
+      await()
+          .until(
+              () ->
+                  slowLog.list.stream()
+                      .anyMatch(
+                          line -> line.getFormattedMessage().contains("\"key\":\"crawler\"")));
+    } finally {
+      logger.detachAppender(slowLog);
+      writeKeyFile(LIMITED_KEY, "'indices':" + GRANTS);
+      await().atMost(TIMEOUT).until(() -> limited.get("/").isSuccess());
+    }
   }
 
   @Test

@@ -9,7 +9,11 @@ import com.kavra.search.cli.local.LocalNode;
 import com.kavra.search.client.RestClient;
 import com.kavra.search.client.RestResponse;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -126,6 +130,23 @@ final class MonitoringIT {
                     .containsPattern(
                         "SlowLog: \\{\"index\":\"listings\".*\"fetch\":.*\"slowest_shard\".*table"));
 
+    // The log skips lines past its rate limit, so each poll searches again.
+    await()
+        .untilAsserted(
+            () -> {
+              try (HttpClient http =
+                  HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+                http.send(
+                    HttpRequest.newBuilder(URI.create(node.getUrl() + "/listings/_search"))
+                        .header("X-Opaque-Id", "page \"7\"")
+                        .header("traceparent", "00-1-2-01")
+                        .build(),
+                    BodyHandlers.discarding());
+              }
+              assertThat(node.getLogFile())
+                  .content()
+                  .contains("\"opaque_id\":\"page \\\"7\\\"\",\"traceparent\":\"00-1-2-01\"");
+            });
     String pitId =
         client
             .post("/listings/_search/point_in_time?keep_alive=1m", "")

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.IndexingControl;
 import com.kavra.search.cluster.search.SearchCoordinator;
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchOrigin;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.changes.ChangeFeed;
 import com.kavra.search.cluster.search.fanout.FanOutMetrics;
@@ -77,12 +78,18 @@ public final class SearchService implements SearchCoordinator {
   @Override
   public CompletableFuture<SearchResponse> search(
       IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
+    return search(target, search, memoryAccount, SearchOrigin.UNKNOWN);
+  }
+
+  @Override
+  public CompletableFuture<SearchResponse> search(
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount, SearchOrigin origin) {
     // A client can edit the derived search in a scroll id.
     if (search.request().fields().readsHiddenSource() && !target.mayReadHiddenSource()) {
       return CompletableFuture.failedFuture(
           JsonCursor.rejectField("search", HitFields.HIDDEN_SOURCE_KEY));
     }
-    return queries.search(target, search, memoryAccount);
+    return queries.search(target, search, memoryAccount, origin);
   }
 
   /** Runs a search whose results are not charged to the node's memory budget. */

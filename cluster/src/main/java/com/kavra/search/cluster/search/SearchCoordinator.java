@@ -34,6 +34,12 @@ public interface SearchCoordinator {
   CompletableFuture<SearchResponse> search(
       IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount);
 
+  /** Runs a search whose line in the slow log names {@code origin}. */
+  default CompletableFuture<SearchResponse> search(
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount, SearchOrigin origin) {
+    return search(target, search, memoryAccount);
+  }
+
   /**
    * Reads documents by id. The future does not fail: it has one result for each request, in order,
    * and a failure such as an index that is unknown or outside {@code indexScope} is the result of

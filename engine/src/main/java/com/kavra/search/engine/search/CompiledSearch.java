@@ -172,7 +172,10 @@ public final class CompiledSearch {
             : estimator.estimateMatchCount(query);
     double cost = estimator.estimateLoadCost(query) + estimator.estimateLoadCost(postFilter);
     for (SortKey key : request.sort()) {
-      cost += key instanceof SortKey.Script ? CostEstimator.SCRIPT_COST * matchCount : 0;
+      cost +=
+          key instanceof SortKey.Script script
+              ? CostEstimator.estimateScriptCost(script.script().source().length()) * matchCount
+              : 0;
     }
     boolean visitsAllMatches =
         !aggregations.isEmpty()

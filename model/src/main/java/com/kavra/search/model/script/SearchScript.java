@@ -56,6 +56,7 @@ public final class SearchScript {
   private final boolean mayChangeParams;
   private final boolean readsScore;
   private final boolean readsSource;
+  private final int sourceLength;
   private final ScriptNode root;
   private final ScriptNode numberRoot;
   private final SimdProgram vectorProgram;
@@ -68,6 +69,7 @@ public final class SearchScript {
     ScriptProgram program = PROGRAMS_BY_SOURCE.getValue(request.source());
     encodedParams = request.encodedParams();
     firstFieldSlot = program.slotCount();
+    sourceLength = request.source().length();
     readsSource = request.source().contains("_source");
     params = decodeParams();
     mayChangeParams = program.root().containsNode(CollectionFunctions::isMutation);
@@ -94,6 +96,10 @@ public final class SearchScript {
   /** Returns roughly the memory of the trees, the parameters and the folded constants. */
   public long estimateMemoryBytes() {
     return memoryBytes;
+  }
+
+  public int getSourceLength() {
+    return sourceLength;
   }
 
   public boolean readsScore() {

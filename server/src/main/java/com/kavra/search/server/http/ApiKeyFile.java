@@ -61,6 +61,13 @@ final class ApiKeyFile {
         isLimited
             ? readLimitedCaller(name, entry.get("indices"))
             : new Caller(name, Role.valueOf(role.toUpperCase(Locale.ROOT)));
+    JsonNode rate = entry.get("searches_per_second");
+    if (rate != null) {
+      checkArgument(
+          rate.isNumber() && rate.asDouble() > 0,
+          "needs [searches_per_second] to be a positive number");
+      caller = caller.withSearchRate(rate.asDouble());
+    }
     Caller earlier = callersByDigest.put(digest, caller);
     checkArgument(
         earlier == null || !(isLimited || earlier.isLimited()),

@@ -23,7 +23,8 @@ public record RequestHead(
     RequestTarget target,
     Router.Endpoint endpoint,
     long bodyLength,
-    boolean isGzip) {
+    boolean isGzip,
+    TraceHeaders trace) {
 
   /** Accepted everywhere. {@code human} and {@code error_trace} change nothing here. */
   private static final Set<String> COMMON_PARAMETERS =
@@ -57,7 +58,8 @@ public record RequestHead(
       checkContentType(headers.get(HttpHeaderNames.CONTENT_TYPE));
     }
     boolean isGzip = isGzip(headers.get(HttpHeaderNames.CONTENT_ENCODING));
-    return new RequestHead(caller, method, target, endpoint, bodyLength, isGzip);
+    return new RequestHead(
+        caller, method, target, endpoint, bodyLength, isGzip, TraceHeaders.readHeaders(headers));
   }
 
   /**
@@ -70,7 +72,7 @@ public record RequestHead(
     }
     Caller currentCaller = access.apiKeys().getCaller(caller.keyDigest());
     checkAccess(currentCaller, method, target, endpoint);
-    return new RequestHead(currentCaller, method, target, endpoint, bodyLength, isGzip);
+    return new RequestHead(currentCaller, method, target, endpoint, bodyLength, isGzip, trace);
   }
 
   private static void checkAccess(

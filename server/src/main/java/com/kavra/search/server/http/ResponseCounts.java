@@ -20,6 +20,7 @@ public final class ResponseCounts {
 
   private final LongAdder openConnectionCount = new LongAdder();
 
+  private final CallerCounts callerCounts = new CallerCounts();
   private final IntConsumer searchStatusListener;
 
   public ResponseCounts() {
@@ -36,6 +37,10 @@ public final class ResponseCounts {
 
   public long getOpenConnectionCount() {
     return openConnectionCount.sum();
+  }
+
+  public CallerCounts getCallerCounts() {
+    return callerCounts;
   }
 
   public void recordShedSearch() {

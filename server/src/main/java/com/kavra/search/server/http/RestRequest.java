@@ -1,5 +1,6 @@
 package com.kavra.search.server.http;
 
+import com.kavra.search.cluster.search.SearchOrigin;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.cluster.IndexScope;
 import com.kavra.search.model.mapping.TimeValues;
@@ -56,6 +57,21 @@ public final class RestRequest {
   /** Returns the name of the API key, or null on a node without keys. */
   public @Nullable String findKeyName() {
     return head.caller().equals(Caller.ANONYMOUS_ADMIN) ? null : head.caller().name();
+  }
+
+  public SearchOrigin getOrigin() {
+    return new SearchOrigin(
+        head.caller().keyDigest() == null ? null : head.caller().name(),
+        head.trace().opaqueId(),
+        head.trace().traceParent());
+  }
+
+  /**
+   * See {@link Caller#acquireSearchPermit}. The head of a search request has acquired the permit of
+   * its first search.
+   */
+  public void acquireSearchPermit() {
+    head.caller().acquireSearchPermit();
   }
 
   public String getMethod() {

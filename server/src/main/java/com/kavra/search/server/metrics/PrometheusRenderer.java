@@ -8,6 +8,7 @@ import com.kavra.search.model.cluster.ClusterMap;
 import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.scheduler.DurationHistogram;
 import com.kavra.search.scheduler.memory.HeapAccount;
+import com.kavra.search.server.http.CallerCounts;
 import com.kavra.search.server.metrics.NodeStatistics.Cache;
 import com.kavra.search.server.metrics.NodeStatistics.Histogram;
 import com.kavra.search.server.metrics.NodeStatistics.Replica;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -60,6 +62,7 @@ final class PrometheusRenderer {
     renderer.addResources(resources);
     renderer.addPhases(resources.phaseTimes());
     renderer.addMessages(resources.messageCounts());
+    renderer.addCallers(resources.callerCounts());
     renderer.addReplicas(statistics.replicas());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -150,6 +153,25 @@ final class PrometheusRenderer {
             "socket_writes",
             "Writes to sockets, each with one or more messages",
             MessageCounts::getSocketWriteCount);
+  }
+
+  private void addCallers(CallerCounts callers) {
+    Map<Labels, CallerCounts.Counts> series = new HashMap<>();
+    callers
+        .getCounts()
+        .forEach(
+            (key, counts) ->
+                series.put(Labels.of("key", key.keyName(), "index", key.index()), counts));
+    new Family<>("kavra_search_caller_", series)
+        .addCounter(
+            "answered", "Search requests with status 200", counts -> counts.answered().sum())
+        .addCounter(
+            "rejected", "Search requests with status 429", counts -> counts.rejected().sum())
+        .addCounter("failed", "Search requests with another error", counts -> counts.failed().sum())
+        .addCounter(
+            "duration_seconds",
+            "Total time of all those requests",
+            counts -> counts.durationNanos().sum() / 1e9);
   }
 
   private void addSearchClasses(Map<String, SearchClassUsage> classes) {

@@ -4,6 +4,7 @@ import com.kavra.search.cluster.membership.NodeCapacity;
 import com.kavra.search.cluster.search.pointintime.PointInTimeUsage;
 import com.kavra.search.replication.PhaseTimes;
 import com.kavra.search.scheduler.memory.HeapAccounts;
+import com.kavra.search.server.http.CallerCounts;
 import com.kavra.search.transport.MessageCounts;
 
 /**
@@ -19,4 +20,5 @@ record ResourceUsage(
     SecurityStatus security,
     PhaseTimes phaseTimes,
     MessageCounts messageCounts,
+    CallerCounts callerCounts,
     NodeCapacity capacity) {}

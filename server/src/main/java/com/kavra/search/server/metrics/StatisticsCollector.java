@@ -64,6 +64,7 @@ public record StatisticsCollector(
         securityStatus.get(),
         shards.getPhaseTimes(),
         messageCounts,
+        responseCounts.getCallerCounts(),
         requireNonNullElse(capacityMeter.findCapacity(), NodeCapacity.ZERO));
   }
 

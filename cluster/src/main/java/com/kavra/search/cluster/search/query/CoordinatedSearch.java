@@ -1,11 +1,13 @@
 package com.kavra.search.cluster.search.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
@@ -15,6 +17,7 @@ import com.kavra.search.cluster.search.fanout.DistinctReplicas;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
 import com.kavra.search.cluster.search.fanout.ReadPlan;
 import com.kavra.search.cluster.search.fanout.ReadScope;
+import com.kavra.search.cluster.search.fanout.ReadTimeoutException;
 import com.kavra.search.cluster.search.forwarding.Coordinator;
 import com.kavra.search.cluster.search.neighbor.NeighborPhase;
 import com.kavra.search.cluster.search.pointintime.PointInTimeDefinition;
@@ -55,6 +58,9 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** Each repeat after the first implies a concurrent write. The last counts its own terms. */
   private static final int MAX_REPEAT_COUNT = 3;
+
+  private static final long MIN_LONG_SEARCH_NANOS = 1_000_000_000;
+  private static final byte[] SCRIPT_KEY = "\"script\"".getBytes(UTF_8);
 
   private final QueryService service;
   private final StatisticsService statistics;
@@ -150,6 +156,32 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
 
   SearchClass getSearchClass() {
     return searchClass;
+  }
+
+  /**
+   * Returns the class under which the finished search is counted. One that the shards have worked
+   * on for long is expensive, whatever was estimated. One that has only waited stays simple, so
+   * that the latency of that class shows stalls.
+   */
+  SearchClass classifyOutcome(long tookNanos, @Nullable Throwable failure) {
+    if (tookNanos < MIN_LONG_SEARCH_NANOS) {
+      return searchClass;
+    }
+    SearchTrace finished = getTrace();
+    long workNanos =
+        finished.phaseNanos().getOrDefault(Phase.RESCORE, 0L)
+            + finished.queries().stream()
+                .mapToLong(query -> query.timing().executionNanos())
+                .max()
+                .orElse(0);
+    // The shard that caused a timeout has reported no time.
+    boolean hasSlowScript =
+        failure != null
+            && KavraException.unwrap(failure) instanceof ReadTimeoutException
+            && Bytes.indexOf(search.json(), SCRIPT_KEY) >= 0;
+    return 2 * workNanos >= MIN_LONG_SEARCH_NANOS || hasSlowScript
+        ? SearchClass.EXPENSIVE
+        : searchClass;
   }
 
   /** Returns the only index of the search, if another node could coordinate it. */

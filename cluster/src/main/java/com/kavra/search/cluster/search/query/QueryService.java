@@ -2,6 +2,7 @@ package com.kavra.search.cluster.search.query;
 
 import com.kavra.search.cluster.search.IndexTarget;
 import com.kavra.search.cluster.search.SearchEnvironment;
+import com.kavra.search.cluster.search.SearchOrigin;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.fanout.FrameBatcher;
 import com.kavra.search.cluster.search.fanout.ReadDispatcher;
@@ -165,9 +166,15 @@ public final class QueryService {
     }
   }
 
-  /** Runs a search. Cancelling the returned future cancels it on every node. */
+  /** Runs a search that no client has sent. */
   public CompletableFuture<SearchResponse> search(
       IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount) {
+    return search(target, search, memoryAccount, SearchOrigin.UNKNOWN);
+  }
+
+  /** Runs a search. Cancelling the returned future cancels it on every node. */
+  public CompletableFuture<SearchResponse> search(
+      IndexTarget target, ParsedSearch search, MemoryAccount memoryAccount, SearchOrigin origin) {
     long startNanos = environment.executor().getMonotonicNanos();
     Duration requestedTimeout = search.request().timeout();
     Duration timeout = requestedTimeout == null ? ReadMessages.DEFAULT_TIMEOUT : requestedTimeout;
@@ -184,7 +191,10 @@ public final class QueryService {
     response.whenComplete(
         (_, failure) -> {
           long endNanos = environment.executor().getMonotonicNanos();
-          recordOutcome(coordinated.getSearchClass(), endNanos - startNanos, failure);
+          recordOutcome(
+              coordinated.classifyOutcome(endNanos - startNanos, failure),
+              endNanos - startNanos,
+              failure);
           IndexId forwardableIndexId = coordinated.findForwardableIndex();
           if (failure == null && forwardableIndexId != null) {
             forwarder.getForwarding(forwardableIndexId).recordClientSearch(endNanos);
@@ -193,7 +203,7 @@ public final class QueryService {
             pointsInTime.recordSearchFailure(pointInTime.id(), failure);
           }
           slowLog.recordSearch(
-              target.expression(), search, coordinated, startNanos, endNanos, failure);
+              target.expression(), search, origin, coordinated, startNanos, endNanos, failure);
         });
     return response;
   }

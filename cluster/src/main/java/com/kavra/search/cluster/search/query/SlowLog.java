@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.kavra.search.cluster.ClusterMapSource;
+import com.kavra.search.cluster.search.SearchOrigin;
 import com.kavra.search.cluster.search.TraceRenderer;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.model.cluster.IndexMetadata;
@@ -51,6 +52,7 @@ final class SlowLog {
   void recordSearch(
       String indexExpression,
       ParsedSearch search,
+      SearchOrigin origin,
       CoordinatedSearch coordinated,
       long startNanos,
       long endNanos,
@@ -69,7 +71,13 @@ final class SlowLog {
             .createObjectNode()
             .put("index", indexExpression)
             .put("took_millis", TimeUnit.NANOSECONDS.toMillis(tookNanos))
-            .put("class", coordinated.getSearchClass().name().toLowerCase(Locale.ROOT));
+            .put(
+                "class",
+                coordinated.classifyOutcome(tookNanos, failure).name().toLowerCase(Locale.ROOT))
+            .put("key", origin.keyName())
+            .put("opaque_id", origin.opaqueId())
+            .put("traceparent", origin.traceParent())
+            .removeNulls();
     if (failure != null) {
       line.put(
           "error",

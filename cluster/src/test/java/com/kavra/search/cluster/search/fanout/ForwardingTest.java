@@ -192,6 +192,18 @@ final class ForwardingTest {
   }
 
   @Test
+  void searchThatWorksForSecondsIsCountedAsExpensive() {
+    searcher.sliceCountFunction = _ -> 2000;
+
+    runSearches(1);
+
+    assertThat(getService(origin).getMetrics(SearchClass.EXPENSIVE).latency().getTotalNanos())
+        .isGreaterThan(2_000_000_000L);
+    assertThat(getService(origin).getMetrics(SearchClass.SIMPLE).latency().getTotalNanos())
+        .isLessThan(1_000_000_000L);
+  }
+
+  @Test
   void longSearchIsNotRepeated() {
     searcher.sliceCountFunction = _ -> 1000;
 

@@ -5,6 +5,7 @@ import com.kavra.search.engine.search.postings.PostingsKey;
 import com.kavra.search.engine.search.postings.TermExpression;
 import com.kavra.search.engine.search.postings.TermPattern;
 import com.kavra.search.engine.search.script.ScriptFunction;
+import com.kavra.search.model.script.SearchScript;
 import java.util.List;
 
 /**
@@ -12,8 +13,11 @@ import java.util.List;
  * scheduler demotes a search that overruns, so an estimate need only be of the right order.
  */
 public final class CostEstimator {
-  /** The cost of evaluating a script for one document. */
-  public static final double SCRIPT_COST = 8;
+  /** The cost of evaluating a short script for one document. */
+  private static final double SCRIPT_COST = 8;
+
+  /** A search script has no loops, so its length bounds its work. */
+  private static final double SCRIPT_COST_PER_CHARACTER = 1 / 32.0;
 
   /** The assumed share of documents that have a term for which there are no statistics. */
   private static final double UNKNOWN_TERM_SHARE = 0.01;
@@ -84,7 +88,7 @@ public final class CostEstimator {
       case QueryPlan.InIds ids -> LOOKUP_COST * ids.ids().size();
       case QueryPlan.InValues values -> LOOKUP_COST * values.sortedValues().length;
       case QueryPlan.Rescored rescored ->
-          (4 + SCRIPT_COST * countScripts(rescored)) * estimateMatchCount(plan)
+          (4 + sumScriptCosts(rescored)) * estimateMatchCount(plan)
               + estimateLoadCost(rescored.query());
       case QueryPlan.Sum sum -> sumLoadCosts(sum.required()) + sumLoadCosts(sum.optional());
       case QueryPlan.Filtered filtered ->
@@ -167,10 +171,18 @@ public final class CostEstimator {
     };
   }
 
-  private static int countScripts(QueryPlan.Rescored plan) {
-    return (int)
-        plan.functions().stream()
-            .filter(function -> function.computed() instanceof ScriptFunction)
-            .count();
+  /** Returns the cost of evaluating a script for one document. */
+  public static double estimateScriptCost(int sourceLength) {
+    return Math.max(SCRIPT_COST, SCRIPT_COST_PER_CHARACTER * sourceLength);
+  }
+
+  private static double sumScriptCosts(QueryPlan.Rescored plan) {
+    return plan.functions().stream()
+        .mapToDouble(
+            function ->
+                function.computed() instanceof ScriptFunction(SearchScript script)
+                    ? estimateScriptCost(script.getSourceLength())
+                    : 0)
+        .sum();
   }
 }

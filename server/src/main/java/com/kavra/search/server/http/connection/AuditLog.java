@@ -34,7 +34,7 @@ final class AuditLog {
   /**
    * A caller that is no administrator must not be able to fill the disk. There is one for each key.
    */
-  private static final Map<Caller, RateLimiter> REFUSAL_LIMITERS = new ConcurrentHashMap<>();
+  private static final Map<String, RateLimiter> REFUSAL_LIMITERS = new ConcurrentHashMap<>();
 
   /** Other engines take S3 credentials in a request, as settings or in the endpoint's URL. */
   private static final Pattern CREDENTIALS =
@@ -78,7 +78,7 @@ final class AuditLog {
   private static void logRefusal(
       String method, RequestTarget target, Caller caller, Channel channel, int status) {
     if (REFUSAL_LIMITERS
-        .computeIfAbsent(caller, _ -> RateLimiter.create(MAX_REFUSAL_LINES_PER_SECOND))
+        .computeIfAbsent(caller.name(), _ -> RateLimiter.create(MAX_REFUSAL_LINES_PER_SECOND))
         .tryAcquire()) {
       String path = Ascii.truncate(target.path(), MAX_REFUSED_PATH_CHARS, "...");
       LOGGER.info("Refused {} status={}", describeRequest(method, path, caller, channel), status);

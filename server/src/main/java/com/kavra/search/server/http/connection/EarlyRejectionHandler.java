@@ -58,6 +58,17 @@ final class EarlyRejectionHandler extends ChannelInboundHandlerAdapter {
           .recordResponse(
               HttpResponseStatus.TOO_MANY_REQUESTS.code(),
               template.head().endpoint().route().isSearch());
+      RequestHead head = template.head();
+      if (head.endpoint().route().isSearch()) {
+        server
+            .responseCounts()
+            .getCallerCounts()
+            .recordResponse(
+                head.caller().name(),
+                head.findIndexExpression(),
+                HttpResponseStatus.TOO_MANY_REQUESTS.code(),
+                0);
+      }
       context.writeAndFlush(ENCODED_REFUSAL.duplicate(), context.voidPromise());
     }
   }

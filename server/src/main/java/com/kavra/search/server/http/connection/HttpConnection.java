@@ -9,6 +9,7 @@ import com.kavra.search.scheduler.memory.MemoryBudget;
 import com.kavra.search.server.http.RequestHead;
 import com.kavra.search.server.http.RestResponse;
 import com.kavra.search.server.http.Role;
+import com.kavra.search.server.http.TraceHeaders;
 import com.kavra.search.server.http.admission.BatchingEventLoopGroup;
 import com.kavra.search.server.http.response.ResponseRenderer;
 import com.kavra.search.transport.UnauthenticatedConnections;
@@ -79,6 +80,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean isHeadMethod;
     boolean isReadinessProbe;
     boolean isSearch;
+    TraceHeaders trace = TraceHeaders.NONE;
+
+    /** These three are set only for a search. */
+    String keyName = "";
+
+    @Nullable String indexExpression;
+    long startNanos;
+
     boolean keepAlive;
     boolean isHttp10;
     boolean expectsContinue;
@@ -283,6 +292,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             && request.keepAlive
             && !request.isHttp10
             && !request.isHeadMethod
+            && request.trace.equals(TraceHeaders.NONE)
         ? request.head
         : null;
   }
@@ -348,11 +358,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       RequestHead checkedHead = RequestHead.check(head, server.router(), server.config());
       request.head = checkedHead;
+      request.trace = checkedHead.trace();
       request.isReadinessProbe = checkedHead.endpoint().route().isReadinessProbe();
       request.isSearch = checkedHead.endpoint().route().isSearch();
       if (checkedHead.caller().role() != Role.PUBLIC) {
         isAdmitted = true;
         registration.markAuthenticated();
+      }
+      if (request.isSearch) {
+        request.keyName = checkedHead.caller().name();
+        request.indexExpression = checkedHead.findIndexExpression();
+        request.startNanos = System.nanoTime();
+        checkedHead.caller().acquireSearchPermit();
       }
       server
           .admission()
@@ -369,6 +386,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     } catch (KavraException e) {
       if (request.head == null) {
+        request.trace = TraceHeaders.readHeaders(head.headers());
         AuditLog.logRefusal(head, server, channel, e.getType().getHttpStatus());
       }
       // A client that waits for 100 Continue may or may not send the body after an error.
@@ -595,6 +613,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (request.isHeadMethod) {
       response.content().skipBytes(response.content().readableBytes());
+    }
+    request.trace.writeHeaders(response.headers());
+    if (request.isSearch) {
+      server
+          .responseCounts()
+          .getCallerCounts()
+          .recordResponse(
+              request.keyName,
+              request.indexExpression,
+              response.status().code(),
+              System.nanoTime() - request.startNanos);
     }
     if (!request.isReadinessProbe) {
       server.responseCounts().recordResponse(response.status().code(), request.isSearch);

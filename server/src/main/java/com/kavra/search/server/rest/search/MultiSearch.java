@@ -95,12 +95,20 @@ final class MultiSearch {
         .thenApply(_ -> render(outcomes.stream().map(CompletableFuture::resultNow).toList()));
   }
 
+  @SuppressWarnings("ReferenceEquality") // Two searches may be equal.
   private CompletableFuture<Outcome> runSearch(Item item) {
     if (resultBytes.get() > MAX_RESULT_BYTES) {
       return CompletableFuture.completedFuture(
           new Outcome.Failure(
               ErrorType.TOO_LARGE.createException(
                   "the earlier results of this msearch already have %d bytes", MAX_RESULT_BYTES)));
+    }
+    try {
+      if (item != items.getFirst()) {
+        request.acquireSearchPermit();
+      }
+    } catch (KavraException e) {
+      return CompletableFuture.completedFuture(new Outcome.Failure(e));
     }
     long searchStartNanos = System.nanoTime();
     return searcher

@@ -101,25 +101,42 @@ public final class SearchEndpoints {
       }
       return scrolls.startScroll(request, search);
     }
-    return startSearch(
-            request, PointInTimeEndpoints.selectTarget(IndexSelector.of(request), search), search)
-        .thenApply(
-            response -> {
-              SearchResponseWriter writer =
+    IndexTarget target = PointInTimeEndpoints.selectTarget(IndexSelector.of(request), search);
+    CompletableFuture<SearchResponse> result = startSearch(request, target, search);
+    if (!search.isProfiled()) {
+      return result.thenApply(
+          response ->
+              renderResponse(
                   new SearchResponseWriter(
                       search,
                       format,
                       response,
                       Responses.computeTookMillis(startNanos),
-                      mapSource.getMap());
-              return RestResponse.ofJson(
-                      200,
-                      json -> {
-                        writer.writeFields(json.writeStartObject());
-                        json.writeEndObject();
-                      })
-                  .withExpectedBytes(writer.estimateBytes());
-            });
+                      mapSource.getMap())));
+    }
+    return result.thenCompose(
+        response -> {
+          long tookMillis = Responses.computeTookMillis(startNanos);
+          SearchSequence searches =
+              new SearchSequence(SearchSequence.createSearcher(coordinator, request), target);
+          return request
+              .startPart(() -> new ClauseProfiler(searches, search, response).runSearches())
+              .thenApply(
+                  profiler ->
+                      renderResponse(
+                          new SearchResponseWriter(
+                              search, format, response, tookMillis, mapSource.getMap(), profiler)));
+        });
+  }
+
+  private static RestResponse renderResponse(SearchResponseWriter writer) {
+    return RestResponse.ofJson(
+            200,
+            json -> {
+              writer.writeFields(json.writeStartObject());
+              json.writeEndObject();
+            })
+        .withExpectedBytes(writer.estimateBytes());
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {

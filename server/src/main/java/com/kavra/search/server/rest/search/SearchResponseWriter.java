@@ -9,8 +9,10 @@ import com.kavra.search.model.search.ParsedSearch;
 import com.kavra.search.model.search.PointInTimeReference;
 import com.kavra.search.server.rest.common.Responses;
 import java.io.StringWriter;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the result of one search in OpenSearch's shape. {@code _source} is copied as bytes. */
 record SearchResponseWriter(
@@ -18,11 +20,21 @@ record SearchResponseWriter(
     ResponseFormat format,
     SearchResponse response,
     long tookMillis,
-    ClusterMap map) {
+    ClusterMap map,
+    @Nullable ClauseProfiler profiler) {
 
   private static final int EXPECTED_FRAME_BYTES = 256;
   private static final int EXPECTED_HIT_METADATA_BYTES = 32;
   private static final int EXPECTED_BUCKET_BYTES = 64;
+
+  SearchResponseWriter(
+      ParsedSearch search,
+      ResponseFormat format,
+      SearchResponse response,
+      long tookMillis,
+      ClusterMap map) {
+    this(search, format, response, tookMillis, map, null);
+  }
 
   /** Returns about how long the response is. */
   long estimateBytes() {
@@ -59,7 +71,11 @@ record SearchResponseWriter(
       new SuggestionWriter(json, format).writeSuggestions(response.suggestions());
     }
     if (search.isProfiled()) {
-      json.writeName("profile").writeTree(TraceRenderer.renderProfile(response.trace(), map));
+      ObjectNode profile = TraceRenderer.renderProfile(response.trace(), map);
+      if (profiler != null) {
+        profiler.addTimes(profile);
+      }
+      json.writeName("profile").writeTree(profile);
     }
   }
 

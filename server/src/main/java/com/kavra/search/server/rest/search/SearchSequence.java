@@ -54,7 +54,10 @@ final class SearchSequence {
                 () ->
                     request.cancelOnDisconnect(
                         coordinator.search(
-                            target, searchFactory.get(), request.getMemoryAccount())))
+                            target,
+                            searchFactory.get(),
+                            request.getMemoryAccount(),
+                            request.getOrigin())))
             .exceptionallyCompose(SearchSequence::translateTimeout);
   }
 

@@ -129,6 +129,29 @@ class HttpSecurityTest {
         .hasSizeLessThanOrEqualTo(10 * Math.toIntExact(stopwatch.elapsed().toSeconds() + 3));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "GET /search, search-key, 200",
+    "GET /search, unknown-key, 401",
+    "POST /admin, search-key, 403"
+  })
+  void traceHeadersAreEchoed(String request, String key, int status) throws IOException {
+    startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
+    String traceParent = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+
+    assertThat(
+            assertStatus(
+                    formatHead(
+                        request,
+                        "Authorization: ApiKey " + key,
+                        "x-opaque-id: a\tb" + "c".repeat(300),
+                        "traceparent: " + traceParent),
+                    status)
+                .headers())
+        .containsEntry("x-opaque-id", "a?b" + "c".repeat(253))
+        .containsEntry("traceparent", traceParent);
+  }
+
   @Test
   void publicRouteNeedsNoKeyWithParameters() throws IOException {
     startServer(HttpServerConfig.of(ADDRESS, WITH_KEYS));
