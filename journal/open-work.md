@@ -25,12 +25,11 @@ scans and indexing lag on one large shard; a move of 10 GB; and a day of updates
 
 - [Updates in place](updates-in-place.md): a variant's stock costs 7.5 times a price, against 5. Columns take 610 bytes of heap for a wide listing, against 200, and nested data is built again after a restart.
   Pages reach 4.4 times OpenSearch's rate on one node, against 10. The simulation's engine has no such updates, script loops have not run under faults, and the first facet after a merge was not timed.
-- [Vector search](vector-search.md#not-done) meets its recall and misses its speed. Route on the coordinator before feature version 6 is released, and keep the stored row in an update of text.
+- [Vector search](vector-search.md#not-done) meets its recall and misses its speed. Through HTTP it reaches 11 times the rate of OpenSearch, but one shard is only 1 to 5 times as fast as Lucene, and the main job loses 13% against 10%.
 - No independent tester has tried these, the forward index file, sorted leads, credit, batched moves or the turns of large merges.
 
 ## Not started for 0.6.0
 
-- Hybrid search.
 - Ranking models, and the explanation of a missing listing.
 - The growth from 40 to 160 machines.
 - The fixtures of format 6, and moving `details/` into the manual.
