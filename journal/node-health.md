@@ -89,3 +89,10 @@ leadership a term. `RepeatedDiskLossScenarioTest` covers it.
 
 Steal time accrues only while a node asks for a core, so its share of all cores' time falls when the traffic leaves. That is the likely reason why such a node returns and leaves again.
 A rule that keeps a node out while it loses 40% of the CPU time that it asks for passed in simulation, but was not merged: it could keep an idle node on a busy host out for ever.
+
+## Health that alternates
+
+One fault test, with four nodes on two cores, alternated between green and yellow for two minutes after a drain. Its logs were not kept. A drain of one of four such nodes at 300 searches a second stayed green for two minutes, so the cause is not proven.
+
+The probable one is the detector of slow nodes. Of three nodes on two busy cores, the two that share a core lose over 40% of their time and twice that of the third. One leaves, which ends the contention, and returns after 5 to 40 s.
+The logs of 160 machines show the same cycle under bursts of steal: one node left six times in 16 minutes, for 6 to 46 s. Each of those exclusions followed a real loss of 42 to 57%, so the detector was not changed.

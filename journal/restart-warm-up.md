@@ -150,3 +150,14 @@ Mirroring the coordinators' frames to cold replicas would warm exactly the right
 
 `cluster_restart.py`'s case, three nodes of one core at 2,100 searches a second, still misses 30 s. On a machine with a load average of 37, HTTP opened after 25 s, and 97% were answered after 116 s.
 For the first minute most answers were later than the client's 2 s, because cold code is allowed a queue of seconds.
+
+### The AOT cache, again
+
+One node of 2 cores with 100,000 listings wrote a cache with `-XX:AOTCacheOutput` after 30 s of the main job, so its method profiles were those of the real traffic. It then started three times with and without the cache, in turn, on a busy machine.
+
+| | CPU until ready, s | CPU after 15 s at 500 searches a second, s |
+|---|---|---|
+| Without | 11.2; 9.5; 10.4 | 45.6; 44.7; 45.8 |
+| With | 4.4; 6.6; 7.4 | 30.6; 46.6; 50.6 |
+
+The cache saves about 4 s of the start, and no measurable part of the compilation, which is what a cold node lacks. It stays off for ordinary nodes.

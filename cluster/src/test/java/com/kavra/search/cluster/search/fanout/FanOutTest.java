@@ -3,6 +3,7 @@ package com.kavra.search.cluster.search.fanout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.collect.MoreCollectors;
 import com.google.common.reflect.Reflection;
 import com.kavra.search.cluster.search.fanout.ReadNode.Finding;
 import com.kavra.search.cluster.search.protocol.ReadMessages;
@@ -10,6 +11,7 @@ import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.engine.search.ResumableTask;
 import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.PartitionId;
 import com.kavra.search.model.cluster.IndexMetadata;
 import com.kavra.search.model.cluster.MapChange;
@@ -18,6 +20,7 @@ import com.kavra.search.scheduler.memory.MemoryBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -220,6 +223,45 @@ class FanOutTest {
 
     assertThat(searchReplicas).allMatch(node -> node.sliceCount > 20);
     assertThat(cluster.nodes.getFirst().sliceCount).isEqualTo(201);
+  }
+
+  @Test
+  void firstWarmSearchReplicaSharesTheFramesWithTheVoters() {
+    FakeShard shard = cluster.addShard(0, /* voterCount= */ 1, /* searchReplicaCount= */ 5);
+    cluster.startMove(new PartitionId(0, 0), shard).forEach(Runnable::run);
+    List<NodeId> replicas = shard.location.replicas();
+    ReadPlan.Route route =
+        ReadPlan.createForIndex(cluster.map, cluster.map.getIndex(ReadCluster.INDEX_ID))
+            .routes()
+            .stream()
+            .filter(candidate -> candidate.replicas().equals(replicas))
+            .collect(MoreCollectors.onlyElement());
+    ReplicaSelector selector = coordinator.dispatcher.getSelector();
+    long nowNanos = coordinator.dispatcher.getNowNanos();
+    List<NodeId> selected = new ArrayList<>();
+
+    for (NodeId warmReplica : replicas.subList(1, replicas.size())) {
+      for (NodeId replica : replicas.subList(1, replicas.size())) {
+        selector
+            .getPeer(replica, nowNanos)
+            .recordServingPercent(replica.equals(warmReplica) ? 100 : 0);
+      }
+      for (int i = 0; i < 100; i++) {
+        var pendingSet = new PendingPartitions(route.target(), replicas, null, 0);
+        selected.add(
+            selector
+                .selectPeer(
+                    pendingSet,
+                    ReplicaSelector.COORDINATOR_AFFINITY,
+                    Map.of(),
+                    cluster.map,
+                    nowNanos)
+                .getNodeId());
+      }
+    }
+
+    assertThat(Collections.frequency(selected, replicas.getFirst()))
+        .isGreaterThan(selected.size() / 4);
   }
 
   @Test
