@@ -497,6 +497,7 @@ final class LeafShardEngine implements ShardEngine {
     removePartitions(partitions);
     boolean wasEmpty = leaves.getLeaves().stream().allMatch(leaf -> leaf.getCurrentCount() == 0);
     content.leaves().forEach(meter::recordImport);
+    content.leaves().forEach(OpenLeaf::markImported);
     addContent(content);
     if (!partitions.isEmpty()) {
       context.liveCounts().addPartitions(partitions, /* areOnlyDocuments= */ wasEmpty);

@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,35 @@ final class BatchedMoveScenarioTest {
 
     assertThat(fencedCounts).contains(MOVE_COUNT);
     activations.release();
+    checkGrownCluster();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void searchWaitsForAShortFenceAndFiltersNoPartition(long seed) {
+    startGrowth(seed);
+    Hold activations =
+        cluster.getNetwork().holdMessages(message -> getKind(message).equals("Activate"));
+    simulator.waitUntil(() -> activations.getHeldCount() > 0);
+    List<ShardTarget> targets = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.body() instanceof ReadRequest<?> request) {
+                targets.addAll(request.targets());
+              }
+            });
+
+    CompletableFuture<?> search = workload.searchPage(cluster.getNodes().getLast(), 10);
+    simulator.runFor(Duration.ofMillis(50));
+    assertThat(search).isNotDone();
+    activations.release();
+    simulator.waitFor(search);
+
+    assertThat(targets)
+        .isNotEmpty()
+        .allMatch(target -> target.permittedFenceEpoch() == ShardTarget.NO_FENCE);
     checkGrownCluster();
   }
 

@@ -57,6 +57,9 @@ public final class SearchReplay {
   /** The replay to a new shard has the searches that its replica will serve in this time. */
   private static final int REPLAYED_SECONDS = 5;
 
+  /** The first searches of a large segment start builds in the background, which take seconds. */
+  private static final long IMPORTED_BYTES_PER_SEARCH = 128 << 10;
+
   /** A frame has the searches that the source serves in this time. */
   private static final double FRAME_SECONDS = 0.008;
 
@@ -311,8 +314,11 @@ public final class SearchReplay {
   /** {@code ownedCount} is the number of partitions that the target serves already. */
   private static int computeSearchCount(
       long importedBytes, int importedCount, int ownedCount, double searchesPerSecond) {
-    if (ownedCount == 0 && searchesPerSecond >= MIN_BUSY_SEARCHES_PER_SECOND) {
-      return (int) Math.max(MIN_BUSY_SEARCH_COUNT, REPLAYED_SECONDS * searchesPerSecond);
+    boolean isBusy = searchesPerSecond >= MIN_BUSY_SEARCHES_PER_SECOND;
+    int cacheSearchCount = isBusy ? (int) (importedBytes / IMPORTED_BYTES_PER_SEARCH) : 0;
+    if (ownedCount == 0 && isBusy) {
+      return cacheSearchCount
+          + (int) Math.max(MIN_BUSY_SEARCH_COUNT, REPLAYED_SECONDS * searchesPerSecond);
     }
     int fullCount =
         importedBytes >= LARGE_PARTITION_BYTES
@@ -320,7 +326,7 @@ public final class SearchReplay {
             ? CAPACITY
             : FIRST_PARTITION_SEARCH_COUNT;
     return ownedCount == 0 || importedBytes >= SMALL_PARTITION_BYTES
-        ? fullCount * importedCount / (importedCount + ownedCount)
+        ? cacheSearchCount + fullCount * importedCount / (importedCount + ownedCount)
         : 0;
   }
 }

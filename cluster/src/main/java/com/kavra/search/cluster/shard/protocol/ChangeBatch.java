@@ -1,7 +1,7 @@
 package com.kavra.search.cluster.shard.protocol;
 
-import com.google.common.hash.Hashing;
 import com.kavra.search.model.mapping.IndexSchema;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +28,8 @@ public record ChangeBatch(
   }
 
   public static int computeChecksum(byte[] encodedStates) {
-    return Hashing.crc32c().hashBytes(encodedStates).asInt();
+    CRC32C checksum = new CRC32C();
+    checksum.update(encodedStates);
+    return (int) checksum.getValue();
   }
 }

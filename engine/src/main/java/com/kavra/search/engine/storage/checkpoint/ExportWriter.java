@@ -145,7 +145,7 @@ public final class ExportWriter implements SnapshotWriter {
             context.indexingExecutor(),
             context.settings().getHelperCount(documentCount),
             documentCount * STEP_HEAP_BYTES_PER_DOCUMENT,
-            () -> context::checkNotClosed);
+            this::createStepCheck);
     selection.storeColumns(
         context.workingDirectory(),
         snapshot.getMapping(),
@@ -187,7 +187,14 @@ public final class ExportWriter implements SnapshotWriter {
     }
   }
 
-  /** Does not sleep while searches queue, because moves are what relieves an overloaded node. */
+  private Runnable createStepCheck() {
+    Runnable pacer = new ExportPacer(context.mergePacers().get(), System::nanoTime);
+    return () -> {
+      context.checkNotClosed();
+      pacer.run();
+    };
+  }
+
   private List<Segment> writeSegments() throws IOException {
     Path path = context.workingDirectory().getDirectory().getDirectory();
     try (Directory output = WorkingDirectory.openDirectory(path)) {

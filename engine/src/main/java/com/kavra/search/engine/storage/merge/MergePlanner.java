@@ -13,6 +13,7 @@ import com.kavra.search.engine.storage.state.MergeBudget.FreeDisk;
 import com.kavra.search.engine.storage.state.MergeBudget.TaskKind;
 import com.kavra.search.engine.storage.state.OpenLeaf;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -243,7 +244,7 @@ final class MergePlanner {
             > limit.diskBytes();
     List<Candidate<OpenLeaf>> merge =
         policy.findMerge(
-            candidates.stream()
+            omitPeerOfImport(candidates).stream()
                 .map(
                     candidate ->
                         isDiskScarce && hasSharedDictionary(candidate.segment())
@@ -259,6 +260,27 @@ final class MergePlanner {
     return rewrite.isEmpty()
         ? findWastefulRewrite(candidates, workload, disk.getRewriteSpace())
         : rewrite;
+  }
+
+  /**
+   * Omits the larger of two ordered segments of similar size, if a move has brought one. Their
+   * merge would write twice the moved bytes again, just when the cluster has shrunk, so it waits
+   * until searches have repaid it.
+   */
+  private List<Candidate<OpenLeaf>> omitPeerOfImport(List<Candidate<OpenLeaf>> candidates) {
+    List<Candidate<OpenLeaf>> sorted =
+        candidates.stream().sorted(Comparator.comparingInt(it -> -it.currentCount())).toList();
+    if (sorted.size() < 2) {
+      return candidates;
+    }
+    List<Candidate<OpenLeaf>> pair = sorted.subList(0, 2);
+    boolean isDeferred =
+        pair.stream().anyMatch(it -> it.segment().isImported())
+            && pair.stream().allMatch(it -> it.isClustered() && !it.isWasteful())
+            && pair.getLast().currentCount() >= context.settings().minClusteredDocumentCount()
+            && pair.getLast().currentCount() > pair.getFirst().currentCount() / 2
+            && !policy.isRepaidBySearches(pair);
+    return isDeferred ? sorted.subList(1, sorted.size()) : candidates;
   }
 
   /** Returns a wasteful segment whose rewrite or split fits {@code space}, or none. */

@@ -146,6 +146,12 @@ final class MergePolicy {
     return workload != Workload.LOADING || documentCount < MIN_LOADING_FLUSH_COUNT;
   }
 
+  /** Returns whether the searches so far would have saved the cost of {@code merge}. */
+  <T> boolean isRepaidBySearches(List<Candidate<T>> merge) {
+    return SearchCostModel.isMergeCostAmortized(
+        merge, settings.maxDeadShare() / EngineSettings.DEFAULT_MAX_DEAD_SHARE);
+  }
+
   /** Returns the first candidate and those that fit beside it, or none if the first does not. */
   private static <T> List<Candidate<T>> selectAffordable(
       List<Candidate<T>> candidates, Cost limit) {
@@ -188,8 +194,7 @@ final class MergePolicy {
       case SERVING ->
           largest.isWasteful()
               || isOutgrown
-              || SearchCostModel.isMergeCostAmortized(
-                  merge, settings.maxDeadShare() / EngineSettings.DEFAULT_MAX_DEAD_SHARE)
+              || isRepaidBySearches(merge)
               || (!largest.isClustered
                   && largest.currentCount >= settings.minClusteredDocumentCount());
     };

@@ -76,6 +76,7 @@ public final class OpenLeaf {
   private boolean mayHoldDroppedPartition = true;
 
   private long triedCooccurrenceBytes;
+  private boolean isImported;
 
   /** Not null while a flush or merge copies this leaf. */
   private @Nullable ChangedDocuments changedDocuments;
@@ -142,6 +143,7 @@ public final class OpenLeaf {
     isVerificationRequested = predecessor.isVerificationRequested;
     mayHoldDroppedPartition = predecessor.mayHoldDroppedPartition;
     triedCooccurrenceBytes = predecessor.triedCooccurrenceBytes;
+    isImported = predecessor.isImported;
   }
 
   public LeafContent getContent() {
@@ -275,6 +277,15 @@ public final class OpenLeaf {
 
   public void setMayHoldDroppedPartition(boolean mayHoldDroppedPartition) {
     this.mayHoldDroppedPartition = mayHoldDroppedPartition;
+  }
+
+  /** Returns whether a move has brought these documents since the engine was opened. */
+  public boolean isImported() {
+    return isImported;
+  }
+
+  public void markImported() {
+    isImported = true;
   }
 
   /** Returns the limit under which a task last wrote or removed co-occurrence files, or 0. */
