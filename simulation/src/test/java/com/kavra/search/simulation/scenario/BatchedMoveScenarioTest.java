@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.kavra.search.cluster.search.protocol.PartitionSet;
 import com.kavra.search.cluster.search.protocol.ReadRequest;
 import com.kavra.search.cluster.search.protocol.ShardTarget;
 import com.kavra.search.cluster.shard.ownership.PartitionPhase;
 import com.kavra.search.cluster.shard.protocol.ShardCommand;
 import com.kavra.search.cluster.shard.protocol.ShardMessages;
+import com.kavra.search.model.NodeId;
 import com.kavra.search.model.ShardId;
 import com.kavra.search.model.cluster.MoveInfo;
 import com.kavra.search.replication.simulated.SimulatedNetwork;
@@ -180,6 +182,38 @@ final class BatchedMoveScenarioTest {
     assertThat(targets)
         .isNotEmpty()
         .allMatch(target -> target.permittedFenceEpoch() == ShardTarget.NO_FENCE);
+    checkGrownCluster();
+  }
+
+  @Test
+  void sourceRehearsesSearchesOfTwoShardsBeforeItsFirstSplit() {
+    startGrowth(1);
+    Hold imports = cluster.getNetwork().holdMessages(message -> getKind(message).equals("Import"));
+    Set<ShardTarget> requestedTargets = new HashSet<>();
+    List<NodeId> sourceNodes = cluster.getNewestMap().getShard(SOURCE).getVoters();
+    cluster
+        .getNetwork()
+        .addListener(
+            message -> {
+              if (message.body() instanceof ReadRequest<?> request) {
+                requestedTargets.addAll(request.targets());
+              }
+            });
+    SimulatedNode coordinator =
+        cluster.getNodes().stream()
+            .filter(node -> sourceNodes.contains(node.getId()))
+            .findFirst()
+            .orElseThrow();
+
+    for (int count = 0; count < 20; count++) {
+      simulator.waitFor(workload.searchPage(coordinator, 10));
+    }
+
+    PartitionSet leaving =
+        PartitionSet.copyOf(
+            cluster.getNewestMap().getMoves().stream().map(MoveInfo::partition).toList());
+    assertThat(requestedTargets).contains(new ShardTarget(SOURCE, leaving, ShardTarget.NO_FENCE));
+    imports.release();
     checkGrownCluster();
   }
 

@@ -82,6 +82,7 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   /** Null until then. */
   private @Nullable Map<String, RankingModel> modelsByName;
 
+  private @Nullable ReadPlan fixedPlan;
   private long nowMillis;
 
   /** That of the search pipeline. */
@@ -152,6 +153,12 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     return scope
         .confirmLatestMap()
         .thenComposeAsync(latestMap -> runPhases(scope, latestMap), scope);
+  }
+
+  /** Makes this search read {@code plan} while its index is unchanged. Must precede the start. */
+  CoordinatedSearch withPlan(ReadPlan plan) {
+    fixedPlan = plan;
+    return this;
   }
 
   SearchClass getSearchClass() {
@@ -366,6 +373,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
   private ReadPlan getPlan(ClusterMap map, List<IndexMetadata> metadata, int position) {
     if (pointInTime != null && target instanceof PointInTimeDefinition definition) {
       return definition.createPlan(position, pointInTime);
+    }
+    if (fixedPlan != null && fixedPlan.index().equals(metadata.get(position))) {
+      return fixedPlan;
     }
     ReadPlan plan = service.getDispatcher().getPlan(map, metadata.get(position));
     DistinctReplicas replicas = target.findDistinctReplicas();

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryService {
   private static final int EXPENSIVE_SEARCHES_PER_WORKER = 2;
   private static final int TYPICAL_COPY_COUNT = 3;
+  private static final Duration REHEARSAL_TIMEOUT = Duration.ofSeconds(2);
 
   private final SearchEnvironment environment;
   private final ReadDispatcher dispatcher;
@@ -44,6 +45,7 @@ public final class QueryService {
   private final StatisticsHints hints;
   private final ExpensiveAdmission admission;
   private final SearchReplay replay;
+  private final FanOutRehearsal rehearsal;
   private final SlowLog slowLog;
   private final PointInTimeService pointsInTime;
   private final SearchCompiler compiler;
@@ -75,6 +77,7 @@ public final class QueryService {
     environment.mapSource().addListener(batcher::retainIndices);
     slowLog = new SlowLog(environment.mapSource());
     replay = new SearchReplay(environment, dispatcher);
+    rehearsal = new FanOutRehearsal(environment.transport().getLocalNodeId());
     admission = new ExpensiveAdmission(environment.executor(), this::computeExpensivePermitCount);
     pointsInTime = new PointInTimeService(environment, dispatcher, server);
     statistics.registerPointsInTime(server, pointsInTime.getViewSource());
@@ -198,6 +201,9 @@ public final class QueryService {
           IndexId forwardableIndexId = coordinated.findForwardableIndex();
           if (failure == null && forwardableIndexId != null) {
             forwarder.getForwarding(forwardableIndexId).recordClientSearch(endNanos);
+            if (coordinated.getSearchClass() == SearchClass.SIMPLE) {
+              rehearseSplit(forwardableIndexId, target, search);
+            }
           }
           if (failure != null && pointInTime != null) {
             pointsInTime.recordSearchFailure(pointInTime.id(), failure);
@@ -206,6 +212,19 @@ public final class QueryService {
               target.expression(), search, origin, coordinated, startNanos, endNanos, failure);
         });
     return response;
+  }
+
+  private void rehearseSplit(IndexId indexId, IndexTarget target, ParsedSearch search) {
+    ClusterMap map = dispatcher.getMap();
+    IndexMetadata index = map.getMoves().isEmpty() ? null : map.findIndex(indexId);
+    if (index != null) {
+      rehearsal.offerSearch(
+          map,
+          dispatcher.getPlan(map, index),
+          plan ->
+              dispatcher.runRead(
+                  REHEARSAL_TIMEOUT, new CoordinatedSearch(this, target, search).withPlan(plan)));
+    }
   }
 
   public QueryMetrics getMetrics(SearchClass searchClass) {
