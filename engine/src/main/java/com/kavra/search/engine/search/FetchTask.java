@@ -17,6 +17,7 @@ import com.kavra.search.model.mapping.NestedLevels;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the stored data of hits, and highlights it. It is suspended while the disk reads any. */
 final class FetchTask implements ResumableTask<List<FetchedDocument>> {
   private static final int PREFETCH_COUNT = 32;
+  private static final int FIELD_BATCH_SIZE = 128;
 
   private final CompiledSearch search;
   private final SearchCache cache;
@@ -65,6 +67,12 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     while (documents.size() < hits.size()) {
       if (documents.size() % PREFETCH_COUNT == 0 && !tryLoadHits(slice)) {
         return false;
+      }
+      if (documents.size() % FIELD_BATCH_SIZE == 0
+          && search.getContent(hits.get(documents.size()).address()).fields() != null) {
+        loadFields(
+            hits.subList(
+                documents.size(), Math.min(hits.size(), documents.size() + FIELD_BATCH_SIZE)));
       }
       FetchedDocument document = fetchDocument(hits.get(documents.size()).address());
       CurrentTask.reserveMemory(document.estimateMemoryBytes());
@@ -127,15 +135,32 @@ final class FetchTask implements ResumableTask<List<FetchedDocument>> {
     int leafIndex = TopHits.getLeafIndex(address);
     Leaf leaf =
         content.level().isEmpty() ? leaves.get(leafIndex) : openLevel(leafIndex, content.level());
+    return content.fetchDocument(leaf, TopHits.getDocument(address), findRenderer(address));
+  }
+
+  private void loadFields(List<RankedHit> batch) {
+    long[] addresses = batch.stream().mapToLong(RankedHit::address).sorted().toArray();
+    for (int start = 0, end = 0; start < addresses.length; start = end) {
+      while (end < addresses.length
+          && addresses[end] >>> Integer.SIZE == addresses[start] >>> Integer.SIZE) {
+        end++;
+      }
+      FieldRenderer.LeafRenderer renderer = findRenderer(addresses[start]);
+      if (renderer != null) {
+        renderer.loadBatch(
+            Arrays.stream(addresses, start, end).mapToInt(TopHits::getDocument).toArray());
+      }
+    }
+  }
+
+  private FieldRenderer.@Nullable LeafRenderer findRenderer(long address) {
+    HitContent content = search.getContent(address);
     FieldRenderer fields = content.fields();
-    return content.fetchDocument(
-        leaf,
-        TopHits.getDocument(address),
-        fields == null
-            ? null
-            : renderers.computeIfAbsent(
-                address >>> Integer.SIZE,
-                _ -> fields.openLeaf(openContext(leafIndex, content.level()))));
+    return fields == null
+        ? null
+        : renderers.computeIfAbsent(
+            address >>> Integer.SIZE,
+            _ -> fields.openLeaf(openContext(TopHits.getLeafIndex(address), content.level())));
   }
 
   private Leaf openLevel(int leafIndex, String level) {

@@ -3,6 +3,7 @@ package com.kavra.search.engine.search;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import com.kavra.search.engine.EngineSnapshot;
+import com.kavra.search.engine.Leaf;
 import com.kavra.search.engine.batch.Scratch;
 import com.kavra.search.engine.search.cache.CacheSession;
 import com.kavra.search.engine.search.cache.LeafContext;
@@ -21,8 +22,8 @@ import com.kavra.search.model.ErrorType;
 import com.kavra.search.model.KavraException;
 import com.kavra.search.scheduler.CurrentTask;
 import com.kavra.search.scheduler.TimeSlice;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HitScoringTask implements ResumableTask<float[][]> {
   private static final long FAILURE_BYTES = 256;
+
+  /** Enough for {@code SearchRequest.MAX_RESULT_WINDOW} hits. */
+  private static final int INDEX_BITS = 18;
 
   private final List<QueryPlan> plans;
   private final long[] addresses;
@@ -47,6 +51,9 @@ final class HitScoringTask implements ResumableTask<float[][]> {
 
   /** The indexes of the hits, by leaf and then by document. */
   private final int[] order;
+
+  /** The document number of each hit in {@link #order}. */
+  private final int[] documents;
 
   /** The range of {@link #order} that is in the current leaf. */
   private int leafStart;
@@ -70,12 +77,8 @@ final class HitScoringTask implements ResumableTask<float[][]> {
     ids = IdResolver.createForHits(snapshot);
     CurrentTask.reserveMemory((long) plans.size() * addresses.length * Float.BYTES);
     scores = new float[plans.size()][addresses.length];
-    order =
-        IntStream.range(0, addresses.length)
-            .boxed()
-            .sorted(Comparator.comparingLong(index -> addresses[index]))
-            .mapToInt(Integer::intValue)
-            .toArray();
+    order = sortByAddress(addresses);
+    documents = IntStream.of(order).map(index -> TopHits.getDocument(addresses[index])).toArray();
     leafStart = plans.isEmpty() ? order.length : 0;
   }
 
@@ -138,6 +141,10 @@ final class HitScoringTask implements ResumableTask<float[][]> {
       }
       context = session.openLeaf(leafIndex);
     }
+    ColumnFeature feature = ColumnFeature.tryMatch(plans.get(planIndex));
+    if (feature != null && tryReadColumn(feature, context.getLeaf(), scratch)) {
+      return true;
+    }
     if (!context.resumeLoading(slice, scratch)) {
       return false;
     }
@@ -174,17 +181,47 @@ final class HitScoringTask implements ResumableTask<float[][]> {
 
   private void scoreBatch(Scorer scorer, int start, int count, Scratch scratch) {
     CurrentTask.pollPreemption();
-    int[] documents = scratch.borrowInts();
+    int[] batch = scratch.borrowInts();
     float[] batchScores = scratch.borrowFloats();
-    for (int i = 0; i < count; i++) {
-      documents[i] = TopHits.getDocument(addresses[order[start + i]]);
+    System.arraycopy(documents, start, batch, 0, count);
+    scorer.score(batch, count, batchScores, scratch);
+    storeScores(batchScores, start, count);
+    scratch.release(batchScores);
+    scratch.release(batch);
+  }
+
+  private boolean tryReadColumn(ColumnFeature feature, Leaf leaf, Scratch scratch) {
+    int[] batch = scratch.borrowInts();
+    float[] batchScores = scratch.borrowFloats();
+    boolean isScored = true;
+    for (int start = leafStart; isScored && start < leafEnd; start += Scratch.BATCH_SIZE) {
+      int count = Math.min(Scratch.BATCH_SIZE, leafEnd - start);
+      System.arraycopy(documents, start, batch, 0, count);
+      isScored = feature.tryScore(leaf, batch, count, batchScores, scratch);
+      storeScores(batchScores, start, count);
     }
-    scorer.score(documents, count, batchScores, scratch);
+    scratch.release(batchScores);
+    scratch.release(batch);
+    return isScored;
+  }
+
+  private void storeScores(float[] batchScores, int start, int count) {
     float[] row = scores[planIndex];
     for (int i = 0; i < count; i++) {
       row[order[start + i]] = batchScores[i] == Scorer.NO_MATCH ? Float.NaN : batchScores[i];
     }
-    scratch.release(batchScores);
-    scratch.release(documents);
+  }
+
+  /**
+   * Sorts longs that hold an address above its index. Any order gives the same scores, so the lost
+   * bits of an address do no harm.
+   */
+  private static int[] sortByAddress(long[] addresses) {
+    long[] keys = new long[addresses.length];
+    Arrays.setAll(keys, index -> addresses[index] << INDEX_BITS | index);
+    Arrays.sort(keys);
+    int[] indexes = new int[keys.length];
+    Arrays.setAll(indexes, position -> (int) keys[position] & ((1 << INDEX_BITS) - 1));
+    return indexes;
   }
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.kavra.search.engine.search.result.FetchedDocument;
+import com.kavra.search.engine.search.result.RankedHit;
 import com.kavra.search.model.FeatureVersion;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,6 +102,53 @@ final class HitFieldsTest {
     assertThat(hit.queryScores())
         .containsExactly(
             fixture.search(quote("{'query':" + match + "}")).hits().getFirst().score(), 3f);
+  }
+
+  /**
+   * {@link ColumnFeature} scores a rescore query, and the ordinary scorers the same query of a
+   * search.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"stock", "weight", "price"})
+  void columnFeatureHasTheScoresOfItsQuery(String field) {
+    Random random = new Random(1);
+    fixture.addDocuments(
+        IntStream.range(0, 300)
+            .mapToObj(
+                id ->
+                    quote(
+                        "{'%s':%s}"
+                            .formatted(
+                                field,
+                                id % 5 == 0
+                                    ? null
+                                    : id == 299
+                                        ? "[9,4]"
+                                        : random.nextLong(1L << random.nextInt(45)))))
+            .toArray(String[]::new));
+    for (String options :
+        List.of(
+            "'query':{'exists':{'field':'%s'}},'field_value_factor':{'field':'%<s'}",
+            "'field_value_factor':{'field':'%s','missing':0.1}")) {
+      String query = "{'function_score':{%s}}".formatted(options.formatted(field));
+
+      List<RankedHit> rescored =
+          fixture
+              .search(
+                  quote(
+                      "{'size':300,'rescore':{'window_size':300,'query':{'query_weight':0,'rescore_query':%s}}}"
+                          .formatted(query)))
+              .hits();
+
+      assertThat(rescored)
+          .isEqualTo(
+              fixture
+                  .search(
+                      quote(
+                          "{'size':300,'query':{'bool':{'filter':{'match_all':{}},'should':%s}}}"
+                              .formatted(query)))
+                  .hits());
+    }
   }
 
   /** Below feature version 6, doc values are derived from the source. */

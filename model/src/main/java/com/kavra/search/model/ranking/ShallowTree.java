@@ -2,11 +2,14 @@ package com.kavra.search.model.ranking;
 
 import static com.kavra.search.model.ranking.SplitTable.WORD_COUNT;
 
+import com.google.common.primitives.Ints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A tree that routes 64 documents with each operation on a long. The turns of a document, one bit
@@ -16,7 +19,10 @@ final class ShallowTree {
   /** The index of a leaf is one byte. */
   static final int MAX_DEPTH = Byte.SIZE;
 
-  /** Room for the documents that reach each node, by its position in a complete tree. */
+  /**
+   * Room for the documents that reach each node, by its position in a complete tree, whose root is
+   * 1.
+   */
   static final int REACHED_WORD_COUNT = WORD_COUNT << (MAX_DEPTH + 1);
 
   private static final int INTS_PER_SPLIT = 3;
@@ -24,10 +30,13 @@ final class ShallowTree {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /**
-   * For each split, parents first: its position, where the root is 1, and the offsets of the two
+   * For each split, level by level: the offset of the documents that reach it, and those of the two
    * rows that go right.
    */
   private final int[] splits;
+
+  /** By level, where its splits end. */
+  private final int[] levelEnds = new int[MAX_DEPTH];
 
   private final float[] outputsByPath;
 
@@ -47,13 +56,14 @@ final class ShallowTree {
 
   ShallowTree(DecisionTree tree, int depth, SplitTable table) {
     outputsByPath = new float[1 << depth];
-    IntStream.Builder builder = IntStream.builder();
-    addNode(tree, 0, 1, table, builder);
-    splits = builder.build().toArray();
+    SortedMap<Integer, int[]> splitsByPosition = new TreeMap<>();
+    addNode(tree, 0, 1, table, splitsByPosition);
+    splits = Ints.concat(splitsByPosition.values().toArray(int[][]::new));
+    Arrays.setAll(levelEnds, level -> INTS_PER_SPLIT * splitsByPosition.headMap(2 << level).size());
   }
 
   long estimateMemoryBytes() {
-    return 64 + (long) Integer.BYTES * (splits.length + outputsByPath.length);
+    return 128 + (long) Integer.BYTES * (splits.length + outputsByPath.length);
   }
 
   /**
@@ -72,20 +82,41 @@ final class ShallowTree {
     }
   }
 
+  /** The four words of a row are spelled out, so that the turns of a level stay in registers. */
   private void computeTurns(long[] rows, long[] reached, long[] turns) {
-    Arrays.fill(turns, 0);
-    for (int i = 0; i < splits.length; i += INTS_PER_SPLIT) {
-      int position = splits[i] & 0xFF;
-      int level = (31 - Integer.numberOfLeadingZeros(position)) & (MAX_DEPTH - 1);
-      int thresholdRow = splits[i + 1];
-      int missingRow = splits[i + 2];
-      for (int word = 0; word < WORD_COUNT; word++) {
-        long documents = reached[position * WORD_COUNT + word];
-        long right = documents & (rows[thresholdRow + word] | rows[missingRow + word]);
-        reached[2 * position * WORD_COUNT + word] = documents ^ right;
-        reached[(2 * position + 1) * WORD_COUNT + word] = right;
-        turns[level * WORD_COUNT + word] |= right;
+    int i = 0;
+    for (int level = 0; level < MAX_DEPTH; level++) {
+      long turns0 = 0;
+      long turns1 = 0;
+      long turns2 = 0;
+      long turns3 = 0;
+      for (int end = levelEnds[level]; i < end; i += INTS_PER_SPLIT) {
+        int node = splits[i];
+        int thresholdRow = splits[i + 1];
+        int missingRow = splits[i + 2];
+        long right0 = reached[node] & (rows[thresholdRow] | rows[missingRow]);
+        long right1 = reached[node + 1] & (rows[thresholdRow + 1] | rows[missingRow + 1]);
+        long right2 = reached[node + 2] & (rows[thresholdRow + 2] | rows[missingRow + 2]);
+        long right3 = reached[node + 3] & (rows[thresholdRow + 3] | rows[missingRow + 3]);
+        turns0 |= right0;
+        turns1 |= right1;
+        turns2 |= right2;
+        turns3 |= right3;
+        if (end < splits.length) {
+          reached[2 * node] = reached[node] ^ right0;
+          reached[2 * node + 1] = reached[node + 1] ^ right1;
+          reached[2 * node + 2] = reached[node + 2] ^ right2;
+          reached[2 * node + 3] = reached[node + 3] ^ right3;
+          reached[2 * node + WORD_COUNT] = right0;
+          reached[2 * node + WORD_COUNT + 1] = right1;
+          reached[2 * node + WORD_COUNT + 2] = right2;
+          reached[2 * node + WORD_COUNT + 3] = right3;
+        }
       }
+      turns[level * WORD_COUNT] = turns0;
+      turns[level * WORD_COUNT + 1] = turns1;
+      turns[level * WORD_COUNT + 2] = turns2;
+      turns[level * WORD_COUNT + 3] = turns3;
     }
   }
 
@@ -151,7 +182,11 @@ final class ShallowTree {
   }
 
   private void addNode(
-      DecisionTree tree, int node, int position, SplitTable table, IntStream.Builder builder) {
+      DecisionTree tree,
+      int node,
+      int position,
+      SplitTable table,
+      Map<Integer, int[]> splitsByPosition) {
     if (tree.isLeaf(node)) {
       // The turn of the first level is the lowest bit of a path.
       outputsByPath[Integer.reverse(position) >>> Integer.numberOfLeadingZeros(position) >>> 1] =
@@ -159,11 +194,14 @@ final class ShallowTree {
       return;
     }
     int feature = tree.features()[node];
-    builder
-        .add(position)
-        .add(table.getThresholdRow(feature, tree.values()[node]))
-        .add(tree.defaultsLeft()[node] ? SplitTable.EMPTY_ROW : table.getMissingRow(feature));
-    addNode(tree, tree.leftChildren()[node], 2 * position, table, builder);
-    addNode(tree, tree.rightChildren()[node], 2 * position + 1, table, builder);
+    splitsByPosition.put(
+        position,
+        new int[] {
+          position * WORD_COUNT,
+          table.getThresholdRow(feature, tree.values()[node]),
+          tree.defaultsLeft()[node] ? SplitTable.EMPTY_ROW : table.getMissingRow(feature)
+        });
+    addNode(tree, tree.leftChildren()[node], 2 * position, table, splitsByPosition);
+    addNode(tree, tree.rightChildren()[node], 2 * position + 1, table, splitsByPosition);
   }
 }

@@ -1,5 +1,7 @@
 package com.kavra.search.engine.search.fields;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Floats;
 import com.kavra.search.engine.Leaf;
@@ -24,6 +26,7 @@ import com.kavra.search.model.search.HitFields;
 import com.kavra.search.scheduler.CurrentTask;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
 
@@ -45,6 +49,8 @@ public final class FieldRenderer {
   /** The objects of {@code params._source}, for each byte of its JSON. */
   private static final long PARSED_SOURCE_BYTES_PER_BYTE = 32;
 
+  private static final int EMPTY_OBJECT_BYTES = 2;
+
   private final IndexSchema schema;
   private final String level;
   private final SourceFilter mappedSource;
@@ -54,6 +60,9 @@ public final class FieldRenderer {
   private final SourceValues sourceValues;
   private final List<HitFields.ScriptedField> scriptFields;
   private final List<SearchScript> scripts;
+
+  /** The names of the doc values if hits show nothing else, and no name twice; otherwise none. */
+  private final List<SerializedString> plainNames;
 
   private FieldRenderer(
       HitFields fields, IndexSchema schema, String level, SourceFilter mappedSource) {
@@ -72,6 +81,12 @@ public final class FieldRenderer {
                     LeafScript.compileScript(
                         field.script(), schema.mapping(), schema.featureVersion()))
             .toList();
+    plainNames =
+        docValues.hasOnlyDistinctTargets() && fields.sourceFields().isEmpty() && scripts.isEmpty()
+            ? docValues.getTargets().stream()
+                .map(target -> new SerializedString(target.name()))
+                .toList()
+            : List.of();
   }
 
   /**
@@ -111,6 +126,9 @@ public final class FieldRenderer {
 
     private final SourceValues derivedDocValues;
     private final List<LeafScript> leafScripts;
+
+    private final boolean readsOnlyIndex;
+    private int[] batch = {};
     private long reservedBytes;
 
     private LeafRenderer(LeafContext context) {
@@ -128,22 +146,58 @@ public final class FieldRenderer {
           derivedTargets.add(target);
         }
       }
+      readsOnlyIndex = !plainNames.isEmpty() && derivedTargets.isEmpty();
       derivedDocValues = new SourceValues(schema, SourceFilter.ALL, derivedTargets);
       leafScripts = scripts.stream().map(script -> new LeafScript(script, context)).toList();
     }
 
+    /** Makes {@link #renderFields} faster for at most a batch of ascending {@code documents}. */
+    public void loadBatch(int[] documents) {
+      if (readsOnlyIndex) {
+        batch = documents;
+        readers.forEach(reader -> requireNonNull(reader).loadBatch(documents));
+      }
+    }
+
     /** Returns a JSON object with an array for each field that has a value, or null if none has. */
     public byte @Nullable [] renderFields(int document) {
-      Map<String, List<?>> valuesByName = LinkedHashMap.newLinkedHashMap(readers.size());
-      addDocValues(document, valuesByName);
-      addScriptFields(document, valuesByName);
-      addSourceFields(document, valuesByName);
-      byte[] json = valuesByName.isEmpty() ? null : encodeFields(valuesByName);
+      ByteArrayOutputStream output = new ByteArrayOutputStream(/* size= */ 0);
+      try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+        generator.writeStartObject();
+        int batchIndex = Arrays.binarySearch(batch, document);
+        if (batchIndex >= 0) {
+          writeLoadedValues(generator, document, batchIndex);
+        } else {
+          Map<String, List<?>> valuesByName = new LinkedHashMap<>();
+          addDocValues(document, valuesByName);
+          addScriptFields(document, valuesByName);
+          addSourceFields(document, valuesByName);
+          valuesByName.forEach((name, values) -> writeValues(generator.writeName(name), values));
+        }
+        generator.writeEndObject();
+      }
+      byte[] json = output.size() == EMPTY_OBJECT_BYTES ? null : output.toByteArray();
       if (reservedBytes > 0) {
         CurrentTask.releaseMemory(reservedBytes);
         reservedBytes = 0;
       }
       return json;
+    }
+
+    private void writeLoadedValues(JsonGenerator json, int document, int batchIndex) {
+      for (int i = 0; i < readers.size(); i++) {
+        DocValueReader reader = requireNonNull(readers.get(i));
+        Object only = reader.findOnlyValue(batchIndex);
+        if (only != null) {
+          writeValue(json.writeName(plainNames.get(i)).writeStartArray(), only);
+          json.writeEndArray();
+          continue;
+        }
+        List<?> values = reader.readValues(document, this::reserveMemory);
+        if (!values.isEmpty()) {
+          writeValues(json.writeName(plainNames.get(i)), values);
+        }
+      }
     }
 
     /** A field that is requested twice, as in two formats, has its values twice. */
@@ -262,26 +316,20 @@ public final class FieldRenderer {
     };
   }
 
-  private static byte[] encodeFields(Map<String, List<?>> valuesByName) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(32 * valuesByName.size());
-    try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
-      json.writeStartObject();
-      for (Map.Entry<String, List<?>> field : valuesByName.entrySet()) {
-        CurrentTask.pollPreemption();
-        json.writeArrayPropertyStart(field.getKey());
-        for (Object value : field.getValue()) {
-          switch (value) {
-            case String text -> json.writeString(text);
-            case Long number -> json.writeNumber(number);
-            case Double number -> json.writeNumber(number);
-            case Boolean flag -> json.writeBoolean(flag);
-            case null, default -> VALUE_WRITER.writeValue(json, value);
-          }
-        }
-        json.writeEndArray();
-      }
-      json.writeEndObject();
+  private static void writeValues(JsonGenerator json, List<?> values) {
+    CurrentTask.pollPreemption();
+    json.writeStartArray();
+    values.forEach(value -> writeValue(json, value));
+    json.writeEndArray();
+  }
+
+  private static void writeValue(JsonGenerator json, @Nullable Object value) {
+    switch (value) {
+      case Long number -> json.writeNumber(number);
+      case Double number -> json.writeNumber(number);
+      case String text -> json.writeString(text);
+      case Boolean flag -> json.writeBoolean(flag);
+      case null, default -> VALUE_WRITER.writeValue(json, value);
     }
-    return output.toByteArray();
   }
 }

@@ -79,6 +79,13 @@ final class RequestedFields {
     return result;
   }
 
+  /** Returns whether each requested field is a target with a name of its own. */
+  boolean hasOnlyDistinctTargets() {
+    return metadataFields.isEmpty()
+        && unsupportedField == null
+        && targets.stream().map(Target::name).distinct().count() == targets.size();
+  }
+
   List<Target> getTargets() {
     return targets;
   }
