@@ -35,8 +35,8 @@ It therefore has a floor. **The floor comes from one model.** Calibrating on the
 
 ## Queries that are far from the catalog
 
-The first constants, a gain of 1.2 and a floor of 0.08, were chosen on the queries that Chorus wrote for this catalog. Queries of Amazon's shoppers, few of which match a product, had a recall at 10 of only 0.89 on the titles and 0.94 at 1M.
-Their best centroid is hardly better than the next ones, so the spread of a cell's rows decides, and that grows with its radius. On the near queries a radius had saved only 3 to 5%, and had been rejected.
+The first constants, a gain of 1.2 and a floor of 0.08, gave at least 0.958 to the queries that Chorus wrote for this catalog. Queries of Amazon's shoppers, few of which match a product, had a recall at 10 of only 0.89 on the titles and 0.94 at 1M.
+Their best centroid is hardly better than the next ones, so the spread of a cell's rows decides, and that grows with its radius. In the first tuning a radius had saved only 3 to 5%, and had been rejected.
 
 Each form of the limit was tuned to a lowest recall of 0.955 over both sets of queries, six filters and both `k`. The cost is the geometric mean of the entries that eight of those cases read, in thousands.
 
@@ -82,7 +82,7 @@ Keeping the stored row and its cells would save about 25 µs on each copy, or 3%
 
 ## Where a search spends its time
 
-At 1M vectors a profile has no single cause of the missed speed goals: the scan of entries takes 19%, waiting for rows 12%, their products 9%, and reading the cells of a rare filter's matches 8%.
+At 1M vectors a profile has no single cause of the missed speed goals: loading and verifying entries takes 14%, scanning them 11%, waiting for rows 12%, and ranking the cells 9%. Reading the cells of a rare filter's matches took 11% before it was prefetched.
 One setting must also give 0.95 under the worst filter, so most cases run at 0.97 or 0.98, whereas Lucene's effort was tuned for each.
 
 ## Not done
