@@ -84,3 +84,15 @@ has all changes of this page, no warm-up during the load, and that day's changes
 | Load, catching up and merges | 82; 75; 65 | 71; 79; 70 |
 
 The small node led in the runs of 52 and 26 s, as far as their ends show. The time until every copy has merged did not fall: the small node still does all of its work. The aim was a third.
+
+## A slow leader
+
+In a load on 40 machines, one of 13 shards ran at 40,000 listings a second for ten minutes. Its leader's machine took four times its followers' CPU time for the same entries, and lost almost none to its host,
+so no rule moved the leadership. After a forced election the shard ran at 175,000.
+
+| Signal | Verdict |
+|---|---|
+| Followers report a higher applied index than the leader's | Rejected. With a fixed number of entries in flight, a follower that is a tenth faster is just as far ahead. |
+| Followers report their writer's time for each byte of the log | Chosen. All replicas apply the same entries, so it compares machines whatever the cause. It is one message in 5 s, and only under load. |
+
+`SlowWriterTest` has the cases in simulated time. It has not run on real machines.

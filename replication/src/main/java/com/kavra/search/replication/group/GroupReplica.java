@@ -357,6 +357,11 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     context.executor().execute(() -> leadership.recordStoredIndex(follower, index));
   }
 
+  /** Called on any thread. */
+  void receiveWriterSpeed(NodeId follower, GroupMessages.WriterSpeed report) {
+    context.executor().execute(() -> leadership.recordWriterSpeed(follower, report));
+  }
+
   /** Called on any thread, also under the log's lock. */
   boolean isFarBehind() {
     return backlogPolicy.isFarBehind();
@@ -457,9 +462,9 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
       stopAfterFailure(e);
       return;
     }
-    context
-        .phaseTimes()
-        .recordDuration(Phase.WRITER_APPLY, context.getMonotonicNanos() - startNanos);
+    long applyNanos = context.getMonotonicNanos() - startNanos;
+    context.phaseTimes().recordDuration(Phase.WRITER_APPLY, applyNanos);
+    leadership.recordApplyTime(applyNanos);
     announceState();
     log.setUnflushedBytes(stateMachine.getUnflushedBytes());
     checkpointScheduler.checkLogSize(appliedLog.getIndex());
@@ -667,6 +672,7 @@ final class GroupReplica<R> implements ReplicatedGroup<R>, CheckpointInstaller.T
     checkpointFallback.requestCheckpointIfPaused(backlogPolicy.isPausedForMemory());
     scheduleApply();
     leadership.expireReports();
+    leadership.compareWriterSpeeds();
     checkpointFallback.waiveCheckpointIfUnavailable(getPeers());
     checkpointInstaller.onTick();
     leadership.runIfLeader(

@@ -416,6 +416,10 @@ public final class ReplicationService {
             runIfOpen(
                 report.groupId(), replica -> replica.receiveStoredIndex(sender, report.index())));
     transport.registerOneWay(
+        GroupMessages.WRITER_SPEED,
+        (sender, report) ->
+            runIfOpen(report.groupId(), replica -> replica.receiveWriterSpeed(sender, report)));
+    transport.registerOneWay(
         GroupMessages.APPLIED_POSITION,
         (_, report) ->
             runIfOpen(

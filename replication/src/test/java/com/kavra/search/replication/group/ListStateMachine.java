@@ -26,6 +26,7 @@ public final class ListStateMachine implements StateMachine<Integer> {
 
   private final Path directory;
   private final Executor fileExecutor;
+  private Runnable applyAction = () -> {};
   private volatile List<Long> values = new ArrayList<>();
   private volatile int publishedCount;
   private volatile List<Long> publishedValues = values;
@@ -104,8 +105,13 @@ public final class ListStateMachine implements StateMachine<Integer> {
     return isCheckpointOptional;
   }
 
+  void setApplyAction(Runnable action) {
+    applyAction = action;
+  }
+
   @Override
   public synchronized Integer apply(long index, byte[] command) {
+    applyAction.run();
     long value = new BinaryReader(command).readLong();
     if (value == unappliableValue) {
       throw new CheckpointRequiredException("no data for value " + value);

@@ -83,6 +83,11 @@ public final class SimulatedProcess {
     maxDiskDelay = delay;
   }
 
+  /** Makes the running task appear to take {@code duration}. */
+  public void advanceMonotonicClock(Duration duration) {
+    monotonicOffsetNanos += duration.toNanos();
+  }
+
   public void shiftWallClock(Duration offset) {
     wallClockOffsetMillis += offset.toMillis();
   }

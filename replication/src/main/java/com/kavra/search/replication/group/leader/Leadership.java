@@ -21,6 +21,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica's view of who leads its group. On the leader it runs the leader's operations and
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Confined to the group's executor, except where a method says otherwise.
  */
 public final class Leadership<R> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Leadership.class);
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
@@ -40,6 +43,7 @@ public final class Leadership<R> {
   private final Consumer<Throwable> failureHandler;
   private final AcknowledgementTracker tracker;
   private final LagThrottle lagThrottle;
+  private final WriterSpeeds writerSpeeds;
 
   private boolean isPollingBacklog;
   private long term;
@@ -59,6 +63,7 @@ public final class Leadership<R> {
     this.appliedLog = appliedLog;
     this.isApplyBlocked = isApplyBlocked;
     this.failureHandler = failureHandler;
+    writerSpeeds = new WriterSpeeds(context.getMonotonicNanos());
     tracker = new AcknowledgementTracker(context.getLocalNode(), log::getRevokedIndex);
     lagThrottle =
         new LagThrottle(context.settings().getMaxVoterLagBytes(), context.isServingSearches());
@@ -145,6 +150,55 @@ public final class Leadership<R> {
 
   public void recordAppliedEntry(LogEntry entry) {
     lagThrottle.recordAppliedEntry(entry.index(), entry.getSizeBytes());
+    writerSpeeds.recordAppliedBytes(entry.getSizeBytes());
+  }
+
+  public void recordApplyTime(long nanos) {
+    writerSpeeds.recordBusyNanos(nanos);
+  }
+
+  public void recordWriterSpeed(NodeId follower, GroupMessages.WriterSpeed report) {
+    writerSpeeds.recordReport(
+        follower,
+        new WriterSpeeds.Speed(report.busyNanos(), report.appliedBytes()),
+        context.getMonotonicNanos());
+  }
+
+  /**
+   * Called at each tick. A voter reports its writer's speed, and a much slower leader hands over.
+   */
+  public void compareWriterSpeeds() {
+    long nowNanos = context.getMonotonicNanos();
+    WriterSpeeds.Speed speed = writerSpeeds.tryEndWindow(nowNanos);
+    if (speed == null || !context.featureVersion().get().isAtLeast(FeatureVersion.V6)) {
+      return;
+    }
+    if (leader != null) {
+      List<NodeId> successors =
+          writerSpeeds.listSuccessors(nowNanos).stream()
+              .filter(
+                  node ->
+                      tracker.getReportedIndex(node)
+                          >= appliedLog.getIndex() - BacklogPolicy.MAX_LAG_ENTRY_COUNT)
+              .toList();
+      if (!successors.isEmpty()) {
+        LOGGER.info(
+            "Passing the leadership of {} to one of {}, which apply its log much faster",
+            context.groupId(),
+            successors);
+        var _ =
+            log.resignLeadership(successors)
+                .thenRunAsync(() -> writerSpeeds.recordHandover(nowNanos), context.executor());
+      }
+    } else if (leaderNode != null && appliedLog.mayBeLogVoter(context.getLocalNode())) {
+      context
+          .transport()
+          .sendOneWay(
+              leaderNode,
+              GroupMessages.WRITER_SPEED,
+              new GroupMessages.WriterSpeed(
+                  context.groupId(), speed.busyNanos(), speed.appliedBytes()));
+    }
   }
 
   /** Sends the published index and the backlog to the leader, if another node leads. */

@@ -41,6 +41,11 @@ public final class GroupMessages {
   public record StoredIndex(GroupId groupId, long index) {}
 
   /**
+   * Sent by a busy follower to its leader every few seconds: its writer's time for that much log.
+   */
+  public record WriterSpeed(GroupId groupId, long busyNanos, long appliedBytes) {}
+
+  /**
    * {@code committedPosition} lets a peer without a leader apply its log up to {@code
    * minimumIndex}.
    */
@@ -127,6 +132,10 @@ public final class GroupMessages {
                 writer.writeVarLong(report.index);
               },
               reader -> new StoredIndex(GroupId.CODEC.read(reader), reader.readVarLong())));
+
+  /** Since feature version 6. */
+  public static final OneWayMessageType<WriterSpeed> WRITER_SPEED =
+      new OneWayMessageType<>("group.writer_speed", Codec.ofRecord(WriterSpeed.class));
 
   public static final MessageType<CheckpointRequest, CheckpointOffer> LEASE_CHECKPOINT =
       new MessageType<>(
