@@ -50,6 +50,12 @@ While the machine was quiet, the new build took 74 to 80 µs and 8 to 10 for the
 
 That command sends the same searches; the figures above came from a copy of its loop with a profiler.
 In one run of `bench node` on that shard, with two cores and 4,000 sub-requests a second, the whole process took 377 µs a sub-request in the second minute after the first search, and 330 in the next three.
+One run of `bench shard --listings 19000000 --shards 13 --threads 3 --searches 150000 --rounds 4`, with complete co-occurrence files, took 114 + 22 µs in its first round and 62 + 12 in its fourth.
+
+## Tests
+
+`FlatSearchTest` runs the background builds between its searches, and passed 60 further seeds. Of nine faults that were put in on purpose, it found five.
+The others needed titles of over 128 words, a phrase that starts a title with a word that has no id, and a keyword before the first stored one. It now has these, and finds all nine.
 
 ## What remains
 

@@ -99,6 +99,7 @@ class FlatSearchTest {
       {"term": {"brand": "$"}}
       {"term": {"tags": "$"}}
       {"term": {"seller": "$"}}
+      {"term": {"seller": "absent"}}
       {"term": {"body": "$"}}
       {"range": {"price": {"gte": 30, "lte": 700}}}
       {"range": {"price": {"lt": 990}}}
@@ -205,7 +206,6 @@ class FlatSearchTest {
       }
       fixture.addDocuments(sources);
       fixture.finishLoad();
-      EngineSnapshot snapshot = fixture.createSnapshot();
       for (int i = 0; i < 300; i++) {
         int minPrice = random.nextInt(1000);
         String json =
@@ -218,20 +218,65 @@ class FlatSearchTest {
                     pick(List.of("and", "or")),
                     minPrice,
                     minPrice + pick(List.of(4, 40, 1000)));
-        CompiledSearch search =
-            CompiledSearch.compile(
-                SearchRequestParser.parse(json.getBytes(UTF_8)), INDEX_ID, fixture.getSchema(), 0);
-        long[] statistics = countStatistics(search, snapshot);
-        SearchScope scope = new SearchScope(SearchScope.ALL_PARTITIONS, -1, true);
-
-        assertThat(flat.startSearch(search, statistics, snapshot, scope).runToCompletion().hits())
-            .as(json)
-            .isEqualTo(
-                general.startSearch(search, statistics, snapshot, scope).runToCompletion().hits());
+        checkHits(json, fixture);
       }
-      snapshot.release();
     }
     assertThat(flat.getCounters().generalLeaves().sum()).isLessThan(10);
+  }
+
+  /**
+   * Most of these titles exceed the length codes of a signature, and the rows that it filters. Each
+   * "lead" is too rare for the co-occurrence index, so its lead is built from the signatures.
+   */
+  @Test
+  void longTitlesScoreLikeInTheGeneralExecutor() throws IOException {
+    random = new SplittableRandom(6);
+    try (SearchFixture fixture =
+        SearchFixture.createWithCooccurrences(directory, "{\"title\": {\"type\": \"text\"}}")) {
+      String[] sources = new String[17_000];
+      for (int number = 0; number < sources.length; number++) {
+        String title =
+            number % 20 > 0
+                ? "filler"
+                : "lead%d ".formatted(number / 20 % 15)
+                    + "second ".repeat(random.nextInt(10) == 0 ? 25 : random.nextInt(3))
+                    + "filler ".repeat(random.nextInt(random.nextBoolean() ? 80 : 130, 400));
+        sources[number] = "{\"title\": \"%s\"}".formatted(title);
+      }
+      fixture.addDocuments(sources);
+      fixture.finishLoad();
+      for (int i = 0; i < 300; i++) {
+        checkHits(
+            "{\"size\": %d, \"query\": {\"match\": {\"title\": {\"query\": \"%s\", \"operator\": \"%s\"}}}}"
+                .formatted(
+                    pick(List.of(1, 3, 10)),
+                    "lead" + random.nextInt(15) + pick(List.of("", " second")),
+                    pick(List.of("and", "or"))),
+            fixture);
+      }
+    }
+    assertThat(flat.getCounters().generalLeaves().sum()).isLessThan(10);
+  }
+
+  /** The titles have 85,000 distinct words, so that a fifth of them have no id in the rows. */
+  @Test
+  void phraseStartsWithAWordWithoutAnId() throws IOException {
+    try (SearchFixture fixture =
+        SearchFixture.createWithCooccurrences(directory, "{\"title\": {\"type\": \"text\"}}")) {
+      String[] sources = new String[17_000];
+      for (int number = 0; number < sources.length; number++) {
+        sources[number] =
+            "{\"title\": \"w%1$d common w%1$da w%1$db w%1$dc w%1$dd\"}".formatted(number);
+      }
+      fixture.addDocuments(sources);
+      fixture.finishLoad();
+      for (int number = 0; number < sources.length; number += 170) {
+        checkHits(
+            "{\"query\": {\"match_phrase\": {\"title\": \"w%d common\"}}}".formatted(number),
+            fixture);
+      }
+    }
+    assertThat(flat.getCounters().generalLeaves().sum()).isLessThan(20);
   }
 
   /** After a few sorts of some words, the first sort of another word finds its sorted lead. */
@@ -265,16 +310,32 @@ class FlatSearchTest {
   }
 
   private void checkSortOfWord(String word, SearchFixture fixture) {
-    String json =
-        "{\"query\": {\"match\": {\"title\": \"%s\"}}, \"sort\": [\"price\"]}".formatted(word);
+    checkHits(
+        "{\"query\": {\"match\": {\"title\": \"%s\"}}, \"sort\": [\"price\"]}".formatted(word),
+        fixture);
+  }
+
+  private void checkHits(String json, SearchFixture fixture) {
     CompiledSearch search =
         CompiledSearch.compile(
             SearchRequestParser.parse(json.getBytes(UTF_8)), INDEX_ID, fixture.getSchema(), 0);
     SearchScope scope = new SearchScope(SearchScope.ALL_PARTITIONS, -1, true);
     EngineSnapshot snapshot = fixture.createSnapshot();
-    assertThat(flat.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits())
-        .isEqualTo(
-            general.startSearch(search, new long[0], snapshot, scope).runToCompletion().hits());
+    long[] statistics = countStatistics(search, snapshot);
+    List<RankedHit> expected =
+        general.startSearch(search, statistics, snapshot, scope).runToCompletion().hits();
+    assertThat(flat.startSearch(search, statistics, snapshot, scope).runToCompletion().hits())
+        .as(json)
+        .isEqualTo(expected);
+    if (!expected.isEmpty()) {
+      // With a threshold, the score bounds also prune the first batch.
+      SearchScope limited =
+          new SearchScope(
+              SearchScope.ALL_PARTITIONS, -1, false, Integer.MAX_VALUE, expected.getLast());
+      assertThat(flat.startSearch(search, statistics, snapshot, limited).runToCompletion().hits())
+          .as("%s with a threshold", json)
+          .isEqualTo(expected);
+    }
     snapshot.release();
   }
 
