@@ -357,6 +357,7 @@ final class LearningToRankIT {
       five/_search | 'query':{'sltr':{'_features':{}}} | does not support [_features]
       five/_search | 'ext':{'ltr_log':{'log_specs':{'rescore_index':0}}} | none at [rescore_index] 0
       five/_search | 'rescore':{'query':{'rescore_query':{'function_score':{'field_value_factor':{'field':'price'}}}},'window_size':300} | no value for field [price]
+      five/_search | 'script_fields':{'_ltrlog':{'script':'1'}},'ext':{'ltr_log':{'log_specs':{'rescore_index':0}}} | cannot have the name
       five/_alias/invalid | 'filter':{'sltr':{'featureset':'shop'}} | sltr
       _ltr/_featureset/x | 'featureset':{'features':[{'name':'a','template':{'unknown':{}}}]} | feature [a] is no valid query
       _ltr/_featureset/x | 'featureset':{'features':[{'name':'a','template':{'term':{'a':'{{b}}'}}}]} | not in its [params]

@@ -45,7 +45,7 @@ record FeatureLogPlan(FeatureLog log, List<String> featureNames, List<QueryPlan>
     CurrentTask.pollPreemption();
     ByteArrayOutputStream output = new ByteArrayOutputStream(BYTES_PER_ENTRY * scores.length);
     try (JsonGenerator json = Json.MAPPER.createGenerator(output)) {
-      json.writeStartObject().writeArrayPropertyStart("_ltrlog").writeStartObject();
+      json.writeStartObject().writeArrayPropertyStart(FeatureLog.FIELD_NAME).writeStartObject();
       int row = 0;
       for (FeatureLogPlan plan : logs) {
         json.writeArrayPropertyStart(plan.log.name());

@@ -33,6 +33,13 @@ public final class SearchScript {
   static final int SCORE_SLOT = 1;
   static final int PARAMS_SLOT = 2;
   private static final int DOC_SLOT = 0;
+
+  /**
+   * A value of a hit's field is inside an object and an array, which count towards the limit on
+   * nesting.
+   */
+  private static final int FIELD_VALUE_DEPTH = 3;
+
   private static final long BYTES_PER_INPUT_BYTE = 20;
 
   private static final List<ScriptVariable> VARIABLES =
@@ -141,7 +148,8 @@ public final class SearchScript {
     }
     WorkMeter meter = new WorkMeter(inputBytes, version);
     Object result =
-        convertToJsonValue(interpretTree(root, values, document, 0, callParams, meter), meter, 0);
+        convertToJsonValue(
+            interpretTree(root, values, document, 0, callParams, meter), meter, FIELD_VALUE_DEPTH);
     return result instanceof List<?> list ? list : Collections.singletonList(result);
   }
 

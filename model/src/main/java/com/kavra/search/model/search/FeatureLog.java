@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record FeatureLog(
     String name, @Nullable String namedQuery, int rescoreIndex, boolean showsMissingAsZero) {
+  /** The member of a hit's {@code fields} that holds the logs. */
+  public static final String FIELD_NAME = "_ltrlog";
+
   private static final int MAX_COUNT = 16;
 
   /** Reads the {@code ext} member of a search. */

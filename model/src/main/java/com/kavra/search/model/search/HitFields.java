@@ -87,6 +87,11 @@ public record HitFields(
       if (!showsId && !sourceFields.isEmpty()) {
         throw createError("[stored_fields] cannot be disabled when using the [fields] option");
       }
+      if (!featureLogs.isEmpty()
+          && scriptFields.stream().anyMatch(field -> field.name().equals(FeatureLog.FIELD_NAME))) {
+        throw createError(
+            "[script_fields] cannot have the name [%s] beside [ltr_log]", FeatureLog.FIELD_NAME);
+      }
       return new HitFields(
           showsId,
           storedFieldPatterns,
