@@ -229,7 +229,9 @@ final class CoordinatedSearch implements ReadDispatcher.Read<SearchResponse> {
     if (search.pipeline() != null) {
       fusion = PipelineResolver.resolveFusion(search, map, metadata);
     }
-    if (metadata.size() != 1 || !SearchForwarder.isForwardable(requestedTarget, search)) {
+    if (metadata.size() != 1
+        || fixedPlan != null
+        || !SearchForwarder.isForwardable(requestedTarget, search)) {
       return coordinatePhases(scope, map, metadata);
     }
     forwardableIndexId = metadata.getFirst().id();

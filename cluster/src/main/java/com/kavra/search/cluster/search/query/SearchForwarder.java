@@ -64,6 +64,7 @@ final class SearchForwarder {
         && search.suggestions().isEmpty()
         && search.moreLikeThisClauses().isEmpty()
         && search.knnClauses().isEmpty()
+        && search.ltrClauses().isEmpty()
         && search.pipeline() == null
         && !request.isDerived()
         && request.aggregations().isEmpty()

@@ -29,6 +29,7 @@ final class SearchForwarderTest {
             "pointInTime",
             "moreLikeThisClauses",
             "knnClauses",
+            "ltrClauses",
             "pipeline",
             "nowMillis",
             "sumsStatistics");
