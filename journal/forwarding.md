@@ -58,6 +58,12 @@ An item and its reply without documents had 365 bytes, and the fetches added 163
 
 The preferences and the timer end at 65% of the workers' load. Apart from the timer's simulation, these changes were not measured by themselves.
 
+## Twelve nodes
+
+An index of 4 shards does not forward. Three alternating runs of the [twelve-node benchmark](../docs/reference/performance.md#the-main-job), with a warm-up of 45 s in place of 80, showed no gain:
+of 20,000 searches a second, 3607fa6d answered 6,744, 9,589 and 12,004, and 4c722fa3 answered 9,231, 9,894 and 10,488, at a p99 of 128 to 177 and 189 to 201 ms.
+Both took about twice the CPU time of warm runs, on a contended host, so these runs probably measure the JIT compiler and do not give the peak.
+
 ## Not done
 
 - Searches with aggregations are not forwarded. Their replies are far larger, and a coordinator's limits count only documents. A few percent of them bring back a frame from every node in most ticks.
