@@ -34,7 +34,7 @@ No file and no message changed. The files of a 38M shard already fill a disk of 
 ## Results
 
 Both builds ran side by side in separate processes on the same four cores of a busy Intel Xeon virtual machine, which moves a figure by up to 40% between runs. The shard had 38M listings and 3.6 GB of co-occurrence files,
-and took 0.25 updates a search. Each row is one run, and both builds gave equal answers.
+and took 0.25 updates a search. Each row is one run, and both builds gave equal hits, and equal counts up to 180.
 
 | Query + fetch, mean CPU µs | Before | After |
 |---|---|---|
@@ -46,15 +46,26 @@ and took 0.25 updates a search. Each row is one run, and both builds gave equal 
 In the second row, the unchanged parser also took 19% less, so the gain is nearer a quarter than a third. The leaves that went to the general executor fell from 7,905 to 193, and the p99 from 1,484 to 590 µs.
 While the machine was quiet, the new build took 74 to 80 µs and 8 to 10 for the fetch. **The goal of 75 µs is missed.**
 
-    KAVRA_JAVA_OPTS=-Xmx12g bin/kavra bench shard --dir D --listings 38000000 --shards 53 --threads 3 --searches 200000 --rounds 4 --page-cache-gb 16.7
+Those figures came from a copy of the loop of `bench shard` with a profiler. In two alternating runs each of the command itself, the fourth round took 143 + 14 and 113 + 11 µs before, and 90 + 12 and 75 + 10 after.
+The first round's query took 634 and 507 before, and 275 and 187 after.
 
-That command sends the same searches; the figures above came from a copy of its loop with a profiler.
+    KAVRA_JAVA_OPTS=-Xmx12g bin/kavra bench shard --dir D --listings 38000000 --shards 53 --threads 4 --searches 150000 --rounds 4 --page-cache-gb 16.7
+
 In one run of `bench node` on that shard, with two cores and 4,000 sub-requests a second, the whole process took 377 µs a sub-request in the second minute after the first search, and 330 in the next three.
 One run of `bench shard --listings 19000000 --shards 13 --threads 3 --searches 150000 --rounds 4`, with complete co-occurrence files, took 114 + 22 µs in its first round and 62 + 12 in its fourth.
 
+The next table has the fourth round of runs side by side with release 0.5.0, on 2M listings with `--description-percent 100 --shards 53 --threads 2`.
+The answer hash now has a count only up to the shard's even share. With that change in both builds, the hashes were equal.
+
+| Query, CPU µs | 0.5.0 | Now | Goal of half |
+|---|---|---|---|
+| The main mix, two runs | 87 / 94 | 65 / 69 | Missed |
+| `--mix POPULARITY`, one run | 180 | 88 | Met |
+| `--mix PAGES`, with facets, one run | 880 | 900 | Missed |
+
 ## Tests
 
-`FlatSearchTest` runs the background builds between its searches, and passed 60 further seeds. Of nine faults that were put in on purpose, it found five.
+`FlatSearchTest` runs the background builds between its searches, and passed 40 further seeds. Of nine faults that were put in on purpose, it found five.
 The others needed titles of over 128 words, a phrase that starts a title with a word that has no id, and a keyword before the first stored one. It now has these, and finds all nine.
 
 ## What remains

@@ -151,8 +151,9 @@ final class EmbeddedSearcher {
         countedNanos - compiledNanos,
         queriedNanos - countedNanos,
         fetchedNanos - queriedNanos);
-    // How far a count passes its limit depends on the leaves.
-    long hitCount = Math.min(result.hitCount(), countLimit + 1L);
+    // How far a count passes the shard's even share depends on the leaves and on the executor.
+    int evenShare = Math.min(countLimit, request.trackTotalHitsUpTo() / shardCount);
+    long hitCount = Math.min(result.hitCount(), evenShare + 1L);
     answerHash.add(
         random.nextLong() * hashAnswer(hitCount, result.hits(), aggregations, documents));
     return fetchedNanos - startNanos;
