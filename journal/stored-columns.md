@@ -10,10 +10,12 @@ A flush, merge or export first writes `N.values`, which `StoredColumnsWriter` fi
 | Data | Where it is |
 |---|---|
 | A field that fewer than one in eight documents have | The file: the documents, a directory of them, and the values in the fewest bits |
-| A number or the text lengths of a nested field | The file, by element. A reader by document encodes the words again. |
+| A number or the text lengths of a nested field | The file, by element, with the bounds of each 64. A reader by document encodes the words again. |
 | The first element of each document, and the document of each element | The heap, 5.5 bytes for eight variants: starts, and a bitmap with ranks. It is read when the segment opens. |
 | The elements of a term with 256 occurrences and a thousandth of its field's | `N.elements`, converted from the finished postings. A repeated term gets a bitmap in the cache. |
-| Dense fields, also arrays | The heap, as before |
+| Arrays of up to eight values on average | The file, with the end of each list |
+| The ordinals of a nested keyword of up to 65,536 terms | `N.ordinals`, by element |
+| Dense single values, and longer arrays | The heap, as before |
 | An update of a stored value | An override, which the next merge folds into its file |
 
 A single value that was updated keeps its override, because the source needs its literal format. Once a quarter of a column has one, the next merge returns it to the heap, where an entry takes 8 bytes and not 28.
@@ -28,10 +30,11 @@ A segment of hard links shares its predecessor's columns, so the mapping has a r
 | Pack the same values on the heap | Not built. By arithmetic it takes 190 to 230 bytes, and grows with each further attribute. |
 | Map the checkpoint's columns file | Not built. It needs its own linking, verification and disk accounting, which a segment's files have. |
 | Blocks as records with an index on the heap | Not built. A random read takes two or three cache misses, where a line takes one. |
-| Dense arrays in the file too | Built, and removed. They lose their block bounds, and the column limit no longer bounds what a widening or a value index copies. They take 36 bytes of this listing. |
+| Every array in the file | Built, and removed. The column limit no longer bounded what a widening or a value index copies. Leaving all on the heap cost this listing 38 bytes. |
+| Elements without block bounds | Built first. A sort by the lowest variant price skips blocks by them, and took 8 ms at 300,000 listings. |
 | A second inverted index for each level | Not built. Its merge takes about 120 bytes of heap a listing, and it repeats the postings of every SKU. |
 
 ## Not done
 
-- A facet or sort on a nested keyword, a pattern and a phrase still build their data after a restart. So do the join of a level inside another, and any level that fewer than one in eight documents have.
+- A facet on a nested keyword of more terms, a pattern and a phrase still build their data after a restart. So do the join of a level inside another, and any level that fewer than one in eight documents have.
 - A buffer chunk that a restart flushes for lack of heap gets no file.

@@ -49,7 +49,7 @@ public final class ColumnMerger {
       MergeInputs.Field field = inputs.openField(ordinal);
       StoredColumn stored = storedFile == null ? null : storedFile.findColumn(ordinal);
       if (stored != null) {
-        MutableColumn column = MutableColumn.createStored(undoLog, /* densePrefixLength= */ 0);
+        MutableColumn column = MutableColumn.createStored(undoLog, countDensePrefix(stored));
         column.attachStoredColumn(stored);
         columns.addColumn(ordinal, column);
         steps.add(() -> copyUpdates(field, stored.openReader(), column));
@@ -78,6 +78,13 @@ public final class ColumnMerger {
     }
     runner.runAll(steps);
     return columns;
+  }
+
+  private int countDensePrefix(StoredColumn stored) {
+    return stored instanceof StoredValues values
+            && values.layout().entryCount() == output.liveDocumentLimit()
+        ? output.liveDocumentLimit()
+        : 0;
   }
 
   private void copyRevisions(LeafColumns target, Runnable cancellationCheck) {

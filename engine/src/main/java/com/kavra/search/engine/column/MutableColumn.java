@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * one pair of bounds covers them all. Whether an update is applied in place does not depend on
  * that.
  *
- * <p>From feature version 6, a segment's sparse and nested columns are a {@link StoredColumn}. Such
- * a column has empty arrays, and all its updates are overrides.
+ * <p>From feature version 6, a segment's sparse and nested columns and short lists are a {@link
+ * StoredColumn}. Such a column has empty arrays, and all its updates are overrides.
  *
  * <p>An updated value also has a 4-bit literal format, which says how to write it into the source.
  */

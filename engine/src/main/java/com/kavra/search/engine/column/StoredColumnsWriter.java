@@ -16,9 +16,6 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class StoredColumnsWriter {
   /** A column stays on the heap if one of this many documents needs an override for its value. */
   private static final int INVERSE_MAX_UPDATED_SHARE = 4;
+
+  /**
+   * A dense column of longer lists stays on the heap, where the column limit bounds what a widening
+   * or a value index copies.
+   */
+  private static final int MAX_MEAN_LIST_LENGTH = 8;
 
   /** Leaves room for the arithmetic of ints. */
   private static final int MAX_VALUE_COUNT = 1 << 30;
@@ -99,21 +102,11 @@ public final class StoredColumnsWriter {
         fields.add(field);
       }
     }
-    Set<Integer> countFields =
-        fieldsByLevel.keySet().stream()
-            .map(levels::findCountField)
-            .filter(Objects::nonNull)
-            .map(FieldMapping::ordinal)
-            .collect(Collectors.toSet());
     for (Map.Entry<String, List<FieldMapping>> entry : fieldsByLevel.entrySet()) {
       FieldMapping countField = levels.findCountField(entry.getKey());
       Level level = countField == null ? null : writeLevel(countField);
       for (FieldMapping field : entry.getValue()) {
-        // Searches read the starts of a level, and not the column that counts its elements.
-        writeColumn(
-            field.ordinal(),
-            level,
-            countFields.contains(field.ordinal()) ? Integer.MAX_VALUE : minDenseCount);
+        writeColumn(field.ordinal(), level);
       }
     }
   }
@@ -168,10 +161,9 @@ public final class StoredColumnsWriter {
     };
   }
 
-  private void writeColumn(int ordinal, @Nullable Level level, int documentLimit)
-      throws IOException {
+  private void writeColumn(int ordinal, @Nullable Level level) throws IOException {
     MergeInputs.Field field = inputs.openField(ordinal);
-    Survey survey = new Survey(level, documentLimit);
+    Survey survey = new Survey(level);
     if (field.hasKeywords() || !field.visitCandidates(survey) || !survey.isWorthStoring()) {
       return;
     }
@@ -234,10 +226,9 @@ public final class StoredColumnsWriter {
     }
   }
 
-  /** The first pass over a column. Without a level, it stops at the limit of documents. */
+  /** The first pass over a column. It stops at one that belongs on the heap. */
   private final class Survey implements MergeInputs.CandidateVisitor, ElementValues.ValueVisitor {
     private final @Nullable Level level;
-    private final int documentLimit;
 
     /** The documents that get an entry. An updated flat value needs its literal format. */
     private final BitSet documents = new BitSet();
@@ -245,12 +236,12 @@ public final class StoredColumnsWriter {
     private long minimum = Long.MAX_VALUE;
     private long maximum = Long.MIN_VALUE;
     private long valueCount;
-    private int documentCount;
+    private int flatCount;
+    private int listCount;
     private int updatedFlatCount;
     private int lastElement;
 
-    Survey(@Nullable Level level, int documentLimit) {
-      this.documentLimit = documentLimit;
+    Survey(@Nullable Level level) {
       this.level = level;
     }
 
@@ -271,7 +262,7 @@ public final class StoredColumnsWriter {
       } else {
         updatedFlatCount++;
       }
-      return level == null && ++documentCount < documentLimit;
+      return level == null && ++flatCount < minDenseCount;
     }
 
     private boolean addList(int document, long[] values) {
@@ -285,7 +276,7 @@ public final class StoredColumnsWriter {
       }
       return valueCount <= MAX_VALUE_COUNT
           && (level == null
-              ? ++documentCount < documentLimit
+              ? ++listCount < minDenseCount || valueCount <= (long) MAX_MEAN_LIST_LENGTH * listCount
               : lastElement < level.starts.countElements(document));
     }
 

@@ -44,7 +44,7 @@ final class StoredColumnsTest {
                   "",
                   "{",
                   """
-                  'v': {'type': 'nested', 'properties': {'color': {'type': 'keyword'},
+                  'sizes': {'type': 'long'}, 'v': {'type': 'nested', 'properties': {'color': {'type': 'keyword'},
                     'name': {'type': 'text'}, 'stock': {'type': 'integer'}}}}"""))
           .replace('\'', '"');
 
@@ -245,7 +245,7 @@ final class StoredColumnsTest {
 
   private static String formatListing(int number) {
     return """
-        {"a%d": 5, "v": [{"color": "c%d", "stock": %d, "name": "%s w%d"}, {"color": "c7", "stock": 1, "name": "wool%s"}]}"""
+        {"a%d": 5, "sizes": [1, 2, 3], "v": [{"color": "c%d", "stock": %d, "name": "%s w%d"}, {"color": "c7", "stock": 1, "name": "wool%s"}]}"""
         .formatted(
             number % ATTRIBUTE_COUNT,
             number % 2,
