@@ -34,6 +34,8 @@ A segment of hard links shares its predecessor's columns, so the mapping has a r
 | Elements without block bounds | Built first. A sort by the lowest variant price skips blocks by them, and took 8 ms at 300,000 listings. |
 | A second inverted index for each level | Not built. Its merge takes about 120 bytes of heap a listing, and it repeats the postings of every SKU. |
 
+Stored element postings have no positions. At first a phrase took their heap copy for that of its converted term, and failed with an exception. `RepeatedSearchTest` found it before any release.
+
 ## Not done
 
 - A facet on a nested keyword of more terms, a pattern and a phrase still build their data after a restart. So do the join of a level inside another, and any level that fewer than one in eight documents have.

@@ -166,12 +166,12 @@ public final class ElementTermsFile {
 
     @Override
     public IntSequence getFirstPositions() {
-      return IntSequence.EMPTY;
+      throw new UnsupportedOperationException("postings by element have no positions");
     }
 
     @Override
     public IntSequence getLaterPositions() {
-      return IntSequence.EMPTY;
+      throw new UnsupportedOperationException("postings by element have no positions");
     }
 
     @Override

@@ -123,6 +123,23 @@ final class StoredColumnsTest {
     }
   }
 
+  @Test
+  void phraseReadsPositionsAfterItsTermsWereCopiedToTheHeap() throws IOException {
+    String request =
+        """
+        {"track_total_hits": true, "query": {"nested": {"path": "v", "query": {"%s": {"v.name": "wool blend"}}}}}""";
+    try (SearchFixture fixture = createFixture()) {
+      addSources(fixture, 0, StoredColumnsTest::formatListing);
+      for (int searchCount = 0; searchCount < 10; searchCount++) {
+        assertThat(fixture.search(request.formatted("match")).totalHits().value())
+            .isEqualTo(SEGMENT_SIZE);
+      }
+
+      assertThat(fixture.search(request.formatted("match_phrase")).totalHits().value())
+          .isEqualTo(SEGMENT_SIZE - Math.ceilDiv(SEGMENT_SIZE, 11));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {StoredColumnsFile.EXTENSION, ElementTermsFile.EXTENSION})
   void damagedFileFailsTheSearch(String extension) throws IOException {

@@ -86,7 +86,7 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
    */
   static TermPostings resolvePostings(
       PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
-    TermPostings postings = findCopy(term, stored, context);
+    TermPostings postings = findCachedCopy(term, stored, context);
     if (postings instanceof Copy || !isWorthCopying(stored, context)) {
       return postings;
     }
@@ -98,8 +98,18 @@ record ResidentTerm(PostingsKey.SingleTerm term) implements LeafKey<ResidentTerm
         : stored;
   }
 
-  /** Like {@link #resolvePostings}, but it makes no copy, and so never suspends {@code context}. */
+  /**
+   * Like {@link #resolvePostings}, but it makes no copy, and so never suspends {@code context}. The
+   * result has the positions of {@code stored}, which the copy of a nested term lacks.
+   */
   static TermPostings findCopy(
+      PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
+    return context.getLeaf() instanceof ElementLeaf
+        ? stored
+        : findCachedCopy(term, stored, context);
+  }
+
+  private static TermPostings findCachedCopy(
       PostingsKey.SingleTerm term, TermPostings stored, LeafContext context) {
     Copy copy =
         isWorthCopying(stored, context) ? context.findOptionalValue(new ResidentTerm(term)) : null;
