@@ -119,6 +119,7 @@ Each entry records a design decision, with the options that failed. Each `bug-*.
 - [Placement](placement.md)
 - [Placement on uneven machines](uneven-machines.md)
 - [Moving partitions in batches](batched-moves.md)
+- [A cutover under traffic](cutover-under-traffic.md)
 - [Shard layout](shard-layout.md)
 - [Copies or partitions](copies-or-partitions.md)
 - [Search replicas](search-replicas.md)

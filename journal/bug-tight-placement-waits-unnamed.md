@@ -16,7 +16,7 @@ through joins, drains, cancellations and ten lasting faults.
 
 - A node holds a partition twice while that moves between two of its shards. One such move may pass the column limit, because a full cluster could otherwise not grow.
 - A join that failed for lack of disk space is retried, so `rebalancing` stays true. Health is green if another node holds the copy.
-- `DiskLimitChecker` requires that copies leave the space that writes need; for that, the simulated engine links its files. It leaves out the growth of logs and metadata, which are as large as the simulated reserve, and exports, which may take the reserve after 16 failures.
+- `DiskLimitChecker` requires that copies leave the space that writes need; for that, the simulated engine links its files. It leaves out the growth of logs and metadata, which are as large as the simulated reserve. It covers exports, until one may take the reserve after 16 failures.
 
 ## Cost
 
