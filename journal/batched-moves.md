@@ -40,7 +40,7 @@ The ranges are of three runs. Times include the nodes' start and the merges. Wri
 | Halving, 1 generation | 39 to 41 | 3.2 to 3.3 | Under 0.05% | 56 to 152 ms |
 | Halving, 25 generations | 45 to 53 | 3.5 to 3.9 | 0.8 to 5.8% | 2 s, the timeout |
 
-So growth ends quickly, but searches still notice it. In an earlier run on a busy machine, the slow searches were those around the cutover.
+So growth ends quickly, but searches still notice it. [A cutover under traffic](cutover-under-traffic.md) has the causes and later results.
 
 ## Generations
 
@@ -48,8 +48,6 @@ Each publish copied the totals of all partitions, and each retired partition vis
 `PartitionMap` shares unchanged generations between versions, and the engine drops partitions in one pass.
 In one run on a busy machine, searches and writes cost 0.9 to 1.1 times as much CPU with 200 generations as with one, and the slowest create during the retirement of 50 took 70 ms.
 
-## Limits
+## Limit
 
-- A batch fences all its partitions at once, until its last changes are applied.
-- A target that already holds a segment of similar size merges the import with it. Halving a small cluster therefore writes about three times the moved bytes.
-- Shards of 20M listings and more were not measured.
+A batch fences all its partitions at once, until its last changes are applied.

@@ -18,7 +18,28 @@ Profiles of three one-core nodes that became six, with 1 and 25 generations, sho
 | The balancer dealt slots to targets in turn | By reading the code | `MovePairing` leaves fewer pairs than there are shards. |
 | A coordinator that had searched one shard loaded the code of a fan-out at the cutover | About 250 ms of class loading and lambda linking, and a p99 of 590 ms at only 200 searches a second | `FanOutRehearsal` repeats one search in six as two reads of the source. |
 
-Only the last change was measured by itself.
+Only the last change was measured by itself, in one run each: the worst p99 of a doubling fell from 671 to 479 ms with 1 generation, and from 1,167 to 624 ms with 25. Halvings, which it does not affect, differed by up to 25% in the same runs.
+
+## Results
+
+Each row is one run of 4b2b6c8c on a 32-core AMD EPYC virtual machine, with two other clusters on its other cores. The first four repeat the experiment of [batched moves](batched-moves.md#results).
+
+| | Seconds | Fence | Written ÷ moved bytes | Failed searches | Worst search p99 of 5 s |
+|---|---|---|---|---|---|
+| Doubling, 1 generation | 48 | 85 ms | 2.9 | Under 0.05% | 479 ms |
+| Doubling, 25 generations | 52 | 492 ms | 3.2 | 1.5% | 624 ms |
+| Halving, 1 generation | 40 | 49 ms | 1.4 | Under 0.05% | 139 ms |
+| Halving, 25 generations | 41 | 177 ms | 1.5 | 1.0% | 944 ms |
+| Doubling of three two-core nodes under the main job: 2M listings, 3,000 searches a second | 73 | 59 ms | Not measured | 0.4% | 195 ms |
+| One of two partitions of a 36M shard with one copy, on seven-core nodes, under the same traffic | 207 | 67 ms | 3.7 | Not measured | Not measured |
+
+Every failed search was a 429, and no write failed. The ratios of a halving leave out the merge that now waits.
+
+The large partition had 9.3 GB, and its shard took 6,000 writes a second. The export took 49 s, the copy 52 s, catch-up and warm-up 17 s, and the merges after the cutover 81 s.
+They wrote 9, 10, 0.2 and 14 GiB. The run reached its time limit before the benchmark reported latencies, errors and its check of the answers.
+
+So searches still notice a cutover on small nodes. In the profiles, the remaining time goes to deoptimization on coordinators whose index goes from one shard to two, and to the target's cold write path.
+A fence also still grows with the partitions of its batch, 3,175 with 25 generations.
 
 ## What failed
 
