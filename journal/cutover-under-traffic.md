@@ -33,7 +33,7 @@ Each row is one run of 4b2b6c8c on a 32-core AMD EPYC virtual machine, with two 
 | Doubling of three two-core nodes under the main job: 2M listings, 3,000 searches a second | 73 | 59 ms | Not measured | 0.4% | 195 ms |
 | One of two partitions of a 36M shard with one copy, on seven-core nodes, under the same traffic | 207 | 67 ms | 3.7 | Not measured | Not measured |
 
-Every failed search was a 429, and no write failed. The ratios of a halving leave out the merge that now waits.
+Every failed search was a 429, and no write failed. Two earlier commits of the same day reached 2.3% and 1.3 s in a halving with 25 generations. The ratios of a halving leave out the merge that now waits.
 
 The large partition had 9.3 GB, and its shard took 6,000 writes a second. The export took 49 s, the copy 52 s, catch-up and warm-up 17 s, and the merges after the cutover 81 s.
 They wrote 9, 10, 0.2 and 14 GiB. The run reached its time limit before the benchmark reported latencies, errors and its check of the answers.
