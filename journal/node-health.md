@@ -52,7 +52,7 @@ coincided with collections of 200 ms on both healthy nodes.
 
 Once, a node left without an injected fault, at a measured loss of 43% of its CPU. Since then, a node [leaves only if its peers have the capacity](bug-slow-node-overloads-its-peers.md).
 
-On an idle machine, all three scenarios [held in three runs](../docs/operations/node-health.md#measured), with no failed request. Directly after a
+On an idle machine, all three scenarios [held in three runs](earlier-measurements.md#cold-and-slow-nodes), with no failed request. Directly after a
 bulk load, the same faults failed up to 66% of the searches: the other two nodes were still compiling and merging, at 100% of their CPU.
 
 ## Who may receive a leadership

@@ -93,7 +93,7 @@ updates random ids, pinned to the index so that it cannot create one. Those wind
 
 ## On an idle machine
 
-[The docs](../docs/operations/node-health.md#measured) have the set-up and the current figures.
+[Another entry](earlier-measurements.md#cold-and-slow-nodes) has the set-up and the figures.
 
 **Rolling restart.** At first 8 to 13 windows of 48 missed, and 0.18 to 0.38% of the searches failed. Health turned green in the second in which a node
 became ready. The wait for an idle compiler had run during the ramp, when `/_ready` still kept the clients away, so the next node stopped while this one
