@@ -75,6 +75,15 @@ test('manages templates', async () => {
   await cluster.deleteComponentTemplate({ name });
 });
 
+test('manages search pipelines', async () => {
+  const id = 'fusion';
+  const body = { phase_results_processors: [{ 'normalization-processor': { normalization: { technique: 'l2' } } }] };
+  await client.searchPipeline.put({ id, body });
+
+  assert.deepEqual((await client.searchPipeline.get({ id })).body, { [id]: body });
+  assert.equal((await client.searchPipeline.delete({ id })).body.acknowledged, true);
+});
+
 test('describes the cluster', async () => {
   assert.equal((await client.ping()).body, true);
   assert.equal((await client.indices.existsIndexTemplate({ name: 'absent' })).body, false);

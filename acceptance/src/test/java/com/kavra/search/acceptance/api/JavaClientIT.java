@@ -217,6 +217,7 @@ class JavaClientIT implements JavaClientSearchCases, JavaClientOfferCases, JavaC
     assertThat(response.hits().maxScore()).isEqualTo(0.7f);
     assertThat(client.searchPipeline().get(g -> g.id("weighted")).result())
         .containsOnlyKeys("weighted");
+    assertThat(client.searchPipeline().delete(d -> d.id("weighted")).acknowledged()).isTrue();
     assertThat(response.aggregations().get("brands").sterms().buckets().array()).hasSize(2);
     assertThat(
             client
