@@ -144,6 +144,8 @@ final class RepeatedSearchTest {
         .filteredOn(type -> type != SearchQuery.Similar.class)
         // NeighborSearchTest covers these.
         .filteredOn(type -> type != SearchQuery.Knn.class && type != SearchQuery.Neighbors.class)
+        // In a query they match every document. LearningToRankIT covers their features.
+        .filteredOn(type -> type != SearchQuery.Ltr.class && type != SearchQuery.Features.class)
         .allMatch(
             type -> Pattern.compile("\\b" + type.getSimpleName() + "\\[").matcher(queries).find());
   }

@@ -3,7 +3,6 @@ package com.kavra.search.server.rest.search;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.search.SearchResponse;
 import com.kavra.search.cluster.search.SearchTrace;
 import com.kavra.search.engine.search.result.TotalHits;
@@ -235,7 +234,9 @@ final class ClauseProfiler {
   }
 
   private static String findType(JsonNode aggregation) {
-    return Iterables.find(
-        aggregation.propertyNames(), key -> !Set.of("aggs", "aggregations", "meta").contains(key));
+    return aggregation.propertyNames().stream()
+        .filter(key -> !Set.of("aggs", "aggregations", "meta").contains(key))
+        .findFirst()
+        .orElseThrow();
   }
 }
