@@ -23,8 +23,9 @@ scans and indexing lag on one large shard; a move of 10 GB; and a day of updates
 
 ## Real listings and vectors
 
-- [Updates in place](updates-in-place.md): a variant's stock costs 7.5 times a price, against 5. Columns take 610 bytes of heap for a wide listing, against 200, and nested data is built again after a restart.
-  Pages reach 4.4 times OpenSearch's rate on one node, against 10. The simulation's engine has no such updates, script loops have not run under faults, and the first facet after a merge was not timed.
+- [Updates in place](updates-in-place.md#measurements): a variant's stock costs 5.7 to 7.7 times a price, against 5. A first or cleared sale price was last measured on an idle machine at 5.2.
+  A wide listing takes [just under 200 bytes](stored-columns.md#measurements) of heap at 200,000 listings, without the cache. Pages reached 4.4 and 9.8 times OpenSearch's rate in two single runs, against 10; repeat them on an idle machine.
+  The first facet after a merge was timed at 3M listings, and not at 38M. No independent tester has tried the stored columns.
 - [Vector search](vector-search.md#not-done) meets its recall and misses its speed. Through HTTP it reaches 11 times the rate of OpenSearch, but one shard is only 1 to 5 times as fast as Lucene, and the main job loses 13% against 10%.
 - No independent tester has tried these, the forward index file, sorted leads, credit, batched moves or the turns of large merges.
 

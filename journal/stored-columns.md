@@ -23,6 +23,25 @@ A single value that was updated keeps its override, because the source needs its
 A merge holds no snapshot, so the file may get any version of a document that changes meanwhile, or a value clamped to the bounds of the first pass. `ColumnMerger` compares each updated document with the file, and overrides those that differ.
 A segment of hard links shares its predecessor's columns, so the mapping has a reference count. A widening copies the column to the heap until the next merge.
 
+## Measurements
+
+The heap is the account `engines/columns` after a load, divided by the listings. It includes the segments' other structures and the field totals, and not the search cache. Each row is one run.
+
+| Change | Listings | Bytes a listing |
+|---|---|---|
+| Before | | 610 |
+| Sparse and nested columns in the file | 100,000; 300,000; 400,000 | 269; 301; 241 |
+| Field totals of 16 bytes, shared with snapshots: 2.5 MB for 256 partitions, where they took 7.4 | 200,000 | 231 |
+| Short arrays in the file | 200,000 | 199.6 |
+
+Most of the rest is 23 dense columns. G1 rounds an array of 790 KB up to a region, so each takes 5.6 bytes a listing at this size, and 4.4 in a large segment.
+The cache took another 248 to 700 bytes when it had room, mostly for [copies of sparse ordinals](stored-ordinals.md). It was not measured again after those shrank.
+
+These runs on an AMD EPYC had the first of those changes:
+
+- With 400,000 listings on a heap of 1 GB, 1,000 variant updates a second raised the CPU of five search shapes at most 1.2 times. No search failed, and the worst p99 of the mix was 45 ms.
+- Through a merge of 3M listings, the slowest facet took 27 ms, `collapse` 25 ms and variant filter 23 ms. Their medians were 3 to 6 ms.
+
 ## Options
 
 | Option | Result |

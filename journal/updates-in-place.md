@@ -51,20 +51,24 @@ date with microseconds 7.8 times. Composing edits, scanning objects and arrays i
 
 ## Measurements
 
-One run on an idle AMD EPYC, with one node on four cores, 100,000 listings and bulks of 250. The goal is at most 5 times a price.
+Two runs on an AMD EPYC, with one node on four cores, 100,000 listings and bulks of 250. Other benchmarks ran on its other cores. The goal is at most 5 times a price.
 
 | Update | CPU, µs | Ratio |
 |---|---|---|
-| Price | 6.9 | 1 |
-| Status | 23.4 | 3.4 |
-| Price beside an unchanged keyword | 23.5 | 3.4 |
-| Price with a date in microseconds | 26.7 | 3.9 |
-| Numeric array | 27.9 | 4.0 |
-| A variant's stock, as a patch of all eight variants | 51.9 | **7.5** |
-| Title, which is indexed | 342 | 50 |
+| Price | 9.7, 7.2 | 1 |
+| Status | 28.7, 28.9 | 3.0, 4.0 |
+| Price beside an unchanged keyword | 24.8, 22.6 | 2.6, 3.1 |
+| Price with a date in microseconds | 29.9, 30.7 | 3.1, 4.3 |
+| Numeric array | 28.4, 24.7 | 2.9, 3.4 |
+| A variant's stock, as a patch of all eight variants | 55.1, 55.3 | **5.7, 7.7** |
+| Title, which is indexed | 412, 451 | 42, 63 |
 
-On three nodes of four cores, a 16-digit float cost 4.5 times a price, and a sale price **5.2** times. Both runs preceded the change that scans the members before a patch's first change only once.
-Of a variant's update, the coordinator's parsing takes 23%, reading the source 18%, and merging, comparing and projecting it 21%. Untried: a hash of each array's text without its numbers, which would spare reading the source.
+In an earlier run on three nodes of four cores, a 16-digit float cost 4.5 times a price, and a sale price **5.2** times.
+
+A variant's update must fall from 55 to 36 µs. The coordinator's parsing takes 21% of it, reading the source 21%, merging 10%, and comparing, projecting and parsing it 16%. Only the decompressor has over 4% by itself.
+By those shares, local changes would save about a fifth, which is too little. Untried: a hash of each array's text without its numbers in the record's header, which would spare the last three parts, and needs a new feature version.
+
+On three nodes of two cores, 6,000 status updates a second left 1,500 searches a second without a failure, at a p99 of 9 ms. Price updates gave 7 and 12 ms.
 
 ## Not done
 
