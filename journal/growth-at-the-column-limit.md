@@ -21,6 +21,9 @@ The planner gives a partition its share of the source's columns. The likely caus
 `MoveMemory` now counts running moves twice when it adds to a batch. A single move is judged as before, so nothing waits that could move before.
 The cost is smaller batches near the limit. Only this long test shows it, and not in every run.
 
+**Open:** the test failed its only run after the [cutover changes](cutover-under-traffic.md), on six busy cores. It refused 11 of 8,800 new documents for the column limit, with no violation in the history, and the repair took 85 s.
+The cause is unknown. Two of those changes keep an import unmerged for longer: merges wait during a move, and the merge of a large import is deferred. Neither was ruled out.
+
 ## Time to settle
 
 `CheckedRound` allowed two minutes for green health, and two more for the moves. One limit of two minutes now covers both. It starts when the last fault is healed, and so includes the wait for a cluster that is not red.
