@@ -125,6 +125,22 @@ The simulation's worker has a constant speed. A real one is preempted by the thr
 
 So the wrong guess was that a rate could replace the window. It decides when and how far to limit, and a window still has to absorb the first 100 ms of each error.
 
+### Twelve real nodes
+
+[The manual](../docs/reference/performance.md#twelve-nodes) has the command and the last figures. Each cell is one run.
+
+| Build | Zone loss and return: failed searches, worst p99 | Overload at 1.2, 3 and 10 times: p99 of the median second, ms |
+|---|---|---|
+| The first rate | 10.2%, 4.9 s | 227; 358; 2,097, on a contended host |
+| Parked time, siblings' reports and frames in the warm-up | 1.6%, 1.2 s | 146; 264; 311 |
+| Bounded searches in flight, and warm-ups that yield to busy shards | 0, 55 ms | 163; 188; 251 |
+
+In the first two rows the benchmark restarted the zone's nodes one after another, and in the second that outlasted the repair delay. So the last row's gain is not that of the nodes alone.
+
+**The goal of 100 ms in an overload is missed,** and the first design was not run in this scenario. Its [steps beyond the peak](frames.md#results) had 98 to 166 ms, so it may be the better one on a fast network.
+In the second row, slow searches waited 36 to 68 ms for a worker in their slowest sub-request, and a further 37 ms for a counting round. Some were refused for their cost level.
+Next, run both designs alternately, and record the standing delay beside the waits of all replicas: the control follows the least loaded one, and the p99 the most loaded.
+
 ### Limits
 
 - The onset is the replicas' detectors', as before. In the simulation, which has no history for the detector of surges, the first searches of a tenfold load wait 2 s.
