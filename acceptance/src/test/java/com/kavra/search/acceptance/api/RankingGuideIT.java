@@ -88,7 +88,7 @@ final class RankingGuideIT {
             .map(
                 product ->
                     ((ObjectNode) product)
-                        .<ObjectNode>set("description", product.get("short_description"))
+                        .set("description", product.get("short_description"))
                         .retain("id", "title", "description", "price"))
             .toList();
 
