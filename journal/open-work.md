@@ -4,22 +4,24 @@ What is left for release 0.6.0, most urgent first. The [known issues](../docs/kn
 
 ## The main job
 
-[The run at full size](full-size-with-frames.md#what-stands-in-the-way) has the measurements: 49,740 searches a second at a p99 of 223 ms, against 150,000 at 50.
+[The runs on 160 machines](growth-to-160-machines.md) have the measurements. 13 shards of 12 copies serve the full rate on 500M listings. 52 shards peak at 127,000 searches a second on a tenth of the full size, with a p99 of 77 ms at 50,000.
+The full size itself last ran [before forwarding](full-size-with-frames.md). No further message or file should be added to feature version 6.
 
-1. **Fewer, larger frames.** Every node sends a frame to every shard in each tick, which the network cannot carry. Pass searches to a few coordinators, measure that by itself, and take the barrier's round trip off the search's path.
-   Writes have the same p99, and their messages were counted but not cut.
-2. **A copy under traffic is slow, and a change of leader starts it again.** That kept the spare from helping the weakest shard, and it blocks the growth to 160 machines. The downloader needs a lease on every voter's log.
-3. **The query and the fetch cost 112 µs, against 75.** Ranking by score is the largest part. Complete co-occurrence files would save 15 to 20%, and need more page cache. [Prefetching across leaves](flat-executor.md) has failed twice.
-4. **The rest of a sub-request costs 66 µs, against 25.** Follow-ups are not batched, replies were not made smaller, and pages with highlights always fetch.
-5. **31% of the cores are idle at the peak,** behind the weakest shard. With a zone down, scans keep running while simple searches are refused.
-6. **Growth fails searches.** [Batched moves](batched-moves.md) end in under a minute, but up to 5.8% of the searches fail, and 3 to 3.9 times the moved bytes are written, against 2. Profile the cutover; move targets are cold. There is no split yet.
-   Searches waited up to 19 s for statistics during moves of a large shard, before the batches.
-7. **The bulk load** is limited by each shard's serial term stage, and its tail by slow followers. It writes 2.8 times its files, against 2.5. One node kept a merge's inputs for three minutes, for an unknown reason.
-8. A cold cluster answers after 51 s, against 30. Three nodes serve about 8 times OpenSearch's rate, against 20. Small, busy indices guess their statistics wrongly in 6% of the searches. Facets and long descriptions are not on the flat path.
-9. **Twelve nodes miss 20,000 searches a second,** and are no faster than cc21adfb. In runs that alternated with [those of fb8eeda8](../docs/reference/performance.md#the-main-job), cc21adfb had a p99 of 87, 56 and 48 ms at 15,000, and answered 18,725 and 19,634 of 20,000; its third run timed out.
+1. **The weakest shard leaves 29 to 39% of the cores idle.** Group a new index by speeds that were measured under load, and never give a weak shard a spare that loses CPU time.
+2. **The query and the fetch take 85 to 102 µs at 38M listings,** on a busy machine, against 75. The rest of a sub-request takes about 50, against 25. [Prebuilt leads](prebuilt-leads.md) has the next options.
+3. **Writes are slower than searches at 300,000 a second.** Compare `shard.write_aggregation=never` with `auto` on real machines: the aggregators' ticks take most of a batch's 38 ms.
+4. **An overload has a p99 of 319 to 639 ms,** against 100, which may be [worse than the first design](credit.md#twelve-real-nodes). A step up in the rate is refused for 5 s. Nodes at half speed give 129 ms, and `cluster_restart.py` fails.
+5. **A stolen load generator spoils the clients' p99.** Check each generator's stolen time before a run, keep spare ones, and report latency by generator and from the nodes' histograms.
+6. **Searches still notice [moves](cutover-under-traffic.md):** up to 1.5% get 429, a fence takes 49 to 492 ms, and a doubling writes about three times the moved bytes, against two. Growth by copies refused 18 searches, and its p99 was 96 ms.
+   Copies that share chunks go at their slowest member's speed.
+7. Twelve nodes miss 20,000 searches a second, and three serve about 8 times OpenSearch's rate, against 20. Neither has improved. Searches with aggregations are not forwarded.
+8. Facets take 1.0 and long descriptions 0.7 of 0.5.0's CPU, against 0.5. A load writes 2.8 times its files, against 2.5, and a feed in bulks of 2,000 misses 50 ms.
 
-Not run: `bin/record-main-job`; the scenarios of slow machines, failures and overload on 12 real nodes, which were only simulated; a load on 12 nodes that is large enough to compare; `bench node` at 38M and above;
-scans and indexing lag on one large shard; a move of 10 GB; and a day of updates at full size.
+Not run: `bin/record-main-job`; `stand-in-local`; killed and emptied nodes, a spare and moving slowness on 12 real nodes; a load on 12 nodes that is large enough to compare; `bench node` above 38M or on many cores;
+scans and indexing lag on one large shard; a day of updates at 38M; a zone's loss with scans on separate machines since credit became a rate; and the wait of 19 s for statistics during large moves.
+`FaultToleranceIT#keepsEveryPromiseWithVectors` had a correct history, but missed its wait for green on two cores, and needs a run on enough cores.
+
+A possible bug, from reading: file threads start on demand and inherit their creator's priority, so one that a background thread starts would sync logs at nice 10.
 
 ## Real listings and vectors
 
@@ -27,14 +29,17 @@ scans and indexing lag on one large shard; a move of 10 GB; and a day of updates
   A wide listing takes [just under 200 bytes](stored-columns.md#measurements) of heap at 200,000 listings, without the cache. Pages reached 4.4 and 9.8 times OpenSearch's rate in two single runs, against 10; repeat them on an idle machine.
   The first facet after a merge was timed at 3M listings, and not at 38M. No independent tester has tried the stored columns.
 - [Vector search](vector-search.md#not-done) meets its recall and misses its speed. Through HTTP it reaches 11 times the rate of OpenSearch, but one shard is only 1 to 5 times as fast as Lucene, and the main job loses 13% against 10%.
-- No independent tester has tried these, the forward index file, sorted leads, credit, batched moves or the turns of large merges.
+- [Ranking models](ranking-models.md) add 3.6 to 6.8 ms of CPU to a search on a busy machine, against 3. Snapshots do not hold the models.
+- Independent testers have tried `knn`, updates in place, the forward index, sorted leads, batched moves and capacity balancing, without network cuts, power losses or damaged files.
+  None has tried forwarding, write aggregators, the barrier's new rounds, the log leases, credit as a rate, the new cutover, prebuilt leads, `N.values` and `N.elements`, hybrid search, ranking models or the limits of a key.
+  Forwarding has no test with a scoped API key.
 
-## Not started for 0.6.0
+## Left for the release of 0.6.0
 
-- Ranking models, and the explanation of a missing listing.
-- The growth from 40 to 160 machines.
-- The fixtures of format 6, and moving `details/` into the manual.
-- Files of over 600 lines that may have two jobs: `LeafShardEngine`, `OperationApplier`, `GroupReplica`, `ControllerClient`, `MutableColumn`, `HttpConnection`, `Segment`, `MoveDriver` and `ReadScope`.
+- The fixtures of format 6. They need a trained vector field, a search pipeline, a ranking model, a nested field and a sparse numeric one.
+- The final run at full size, the upgrade of a loaded cluster, the long tests, the power losses and the independent check of the promises.
+- `recovery-cases.md`, most of `differences.md` and the tables of disk faults were moved into the manual without a check against the code. The capacity page still plans with the CPU time of 0.4.0.
+- Files of over 620 lines that may have two jobs: `ReadScope`, `LeafShardEngine`, `ControllerClient`, `GroupReplica`, `HttpConnection`, `Segment`, `CoordinatedSearch`.
 
 ## Lost data and wrong answers
 
@@ -113,9 +118,8 @@ scans and indexing lag on one large shard; a move of 10 GB; and a day of updates
 
 ## Growth
 
-- `bin/bench-growth` [misses 90%](copies-or-partitions.md#the-corrected-planner): about 55% with two updates a search. At a fixed update rate 89% held for 10 s, and 90% failed for 5 minutes on a contended host. A search took 908 µs there against 660 before, so a regression is not excluded. Repeat both halves on a quiet one.
 - p99 passes 50 ms late in a growth, probably while new copies catch up and warm up.
-- `stand-in-local` [balances](growth.md#stand-in-local), but has no latency figure for 0.4.0, with or without `--fault`. Allow 12 minutes a run. `--index-setting index.number_of_replicas=` has not run.
+- `stand-in-local` [balances](growth.md#stand-in-local), but has no latency figure for 0.4.0, with or without `--fault`. Allow 12 minutes a run.
 
 ## Upgrades
 
