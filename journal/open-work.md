@@ -38,7 +38,7 @@ A possible bug, from reading: file threads start on demand and inherit their cre
 
 - The fixtures of format 6. They need a trained vector field, a search pipeline, a ranking model, a nested field and a sparse numeric one.
 - The final run at full size, the upgrade of a loaded cluster, the long tests, the power losses and the independent check of the promises.
-- `recovery-cases.md`, most of `differences.md` and the tables of disk faults were moved into the manual without a check against the code. The capacity page still plans with the CPU time of 0.4.0.
+- `recovery-cases.md`, most of `differences.md` and the tables of disk faults were moved into the manual without a check against the code. The capacity page still plans shards of 150M with the CPU time of an earlier release.
 - Files of over 620 lines that may have two jobs: `ReadScope`, `LeafShardEngine`, `ControllerClient`, `GroupReplica`, `HttpConnection`, `Segment`, `CoordinatedSearch`.
 
 ## Lost data and wrong answers
