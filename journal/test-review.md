@@ -1,5 +1,35 @@
 # Reviews of changed tests
 
+## Release 0.6.0, changes after 3607fa6d
+
+A model that wrote none of the changes read the removed and replaced lines of the fault, simulation and cluster tests. No test lost a seed or got a longer timeout, and no change hides a lost write.
+
+### Still weaker
+
+| Test | Change | Finding |
+|---|---|---|
+| `PlacementStepChecker` | Does not count a source's voter that is cut off and declared lost. | The controller cannot count that voter either. Without the exemption seed 14 of `TightClusterTest` still fails: partitions move from three zones, one of them on such a voter, to two. |
+| `TightClusterTest.moveKeepsTheZonesOfASourceThatIsRepairedMeanwhile` | No longer an expected failure | **It does not test the fix.** It passes with the abort and the 3 s delay of the fence both disabled, and none of 51 seeds then failed the zone check. `MoveSchedulerTest` covers only the selection of the moves. The abort and the delay need a scenario test. |
+| `WideClusterTest`, 60 coordinators with tasks of 12 ms | Requires 90% of the capacity, up from 60%, but a p99 of 100 ms only with tasks of 4 ms. | The p99 [rose from 83 to 200 ms](credit.md). The case with costly searches had been removed, and has 261 ms. It is restored with a limit of 275 ms. |
+| `FaultToleranceIT.keepsEveryPromiseWithVectors` | Half of the plain searches are hybrid. | Their documents are checked, but not their scores. The other half keeps the `knn` score check. |
+| `DiskLimitChecker` | Also checks exports, but stops checking a node once an export may take its reserve. | Later copies to that node are unchecked. |
+| `SearchCacheTest` | A value of 8.9 MB is cached within a limit of 12 MB, and one of 9.1 MB is not. | The boundary at a limit of 9 MB is no longer checked. |
+
+One of those 51 seeds, 26, passed a node's column limit while the fix was disabled: 420 of 374 bytes, without a fault. It passes with the fix. The cause was not investigated.
+
+### As strict, or stricter
+
+| Test | Finding |
+|---|---|
+| `RecoveryFixture.loseOpeningFromMap` | A race of the fixture. Without the new wait, all 40 writes get 503 `index [listings] is being restored`, so none was acknowledged. The fixture had read another node's map, and had not waited for the restore's response. |
+| `FaultInjector` | The two messages of the aggregators are not duplicated, like the two other write messages. All four rely on at-most-once delivery. |
+| `ProxiedCluster`, `RandomRun` | Every second node, and every third seed, forwards searches. The others keep the direct path. |
+| `FailoverScenarioTest` | A write waits at most 950 ms, down from 1,200. |
+| `DeliberateBug` | The same bug, after a method was renamed |
+| `RepeatedSearchTest` | Exempts only two new query types, which match every document. |
+| `OverloadLimitsTest` | Unchanged |
+| Searches during a cutover | Only the docs said that a search never waits. `BatchedMoveScenarioTest` now asserts the wait, and its test of a lasting fence is unchanged. |
+
 ## Release 0.6.0
 
 A model that wrote none of the changes read the removed and replaced lines of the Java tests since cc21adfb. No fault or simulation test lost a seed or a checker, or got a longer timeout.

@@ -6,6 +6,7 @@ import com.kavra.search.cluster.search.fanout.WideCluster.Period;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Credit, routing and hedging under open-loop load, in simulated time. */
@@ -59,16 +60,19 @@ final class WideClusterTest {
   }
 
   /** With tasks this long, even a constant rate of 92% of the capacity has a p99 over 160 ms. */
-  @Test
-  void manyCoordinatorsWithLongTasksAnswerNinetyPercentOfTheCapacity() {
+  @ParameterizedTest
+  @CsvSource({"false, 250", "true, 275"})
+  void manyCoordinatorsWithLongTasksAnswerNinetyPercentOfTheCapacity(
+      boolean areSearchesCostly, double maxP99Millis) {
     WideCluster wide = new WideCluster(20, Duration.ofMillis(12));
+    wide.nodes.forEach(node -> node.hasOnlyCostlyTasks = areSearchesCostly);
 
     var _ = wide.offerLoad(3, Duration.ofSeconds(8));
     Period period = wide.offerLoad(3, Duration.ofSeconds(8));
 
     assertThat(period.answeredLoad()).isGreaterThan(0.9);
     assertThat(period.wastedShare()).isLessThan(0.02);
-    assertThat(period.p99Millis()).isLessThan(250);
+    assertThat(period.p99Millis()).isLessThan(maxP99Millis);
   }
 
   @ParameterizedTest
