@@ -21,6 +21,8 @@ Not run: `bin/record-main-job`; `stand-in-local`; killed and emptied nodes, a sp
 scans and indexing lag on one large shard; a day of updates at 38M; a zone's loss with scans on separate machines since credit became a rate; and the wait of 19 s for statistics during large moves.
 `FaultToleranceIT#keepsEveryPromiseWithVectors` had a correct history, but missed its wait for green on two cores, and needs a run on enough cores.
 
+[Several fault tests are weaker](test-review.md). No test fails without the abort of a move whose source gains a zone. With that abort disabled, seed 26 of `TightClusterRun` passed a column limit, for an unknown reason.
+
 A possible bug, from reading: file threads start on demand and inherit their creator's priority, so one that a background thread starts would sync logs at nice 10.
 
 ## Real listings and vectors
