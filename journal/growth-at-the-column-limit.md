@@ -21,8 +21,33 @@ The planner gives a partition its share of the source's columns. The likely caus
 `MoveMemory` now counts running moves twice when it adds to a batch. A single move is judged as before, so nothing waits that could move before.
 The cost is smaller batches near the limit. Only this long test shows it, and not in every run.
 
-**Open:** the test failed its only run after the [cutover changes](cutover-under-traffic.md), on six busy cores. It refused 11 of 8,800 new documents for the column limit, with no violation in the history, and the repair took 85 s.
-The cause is unknown. Two of those changes keep an import unmerged for longer: merges wait during a move, and the merge of a large import is deferred. Neither was ruled out.
+## A new replica replays the former size
+
+Found by a model. Two later runs refused 11 of 8,800 and 21 of 8,640 new documents, with no violation, and their repairs took 85 and 92 s.
+The first guess was wrong: it blamed the [cutover changes](cutover-under-traffic.md), which delay merges. On commit 3607fa6d, before them, the same two nodes reached their limit at the same step, and the repair took 86 s.
+
+Eleven nodes hold three shards, so the fourth drains, and its two remaining voters get search replicas at once. A log under 32 MB is never truncated, so each copy replays it from the start, with the half of the documents that has since moved away.
+The planner counts 39% of the limit for the copy. One node went from 39% to 105%, and the draining shard refused new documents. A replay that ends in a checkpoint copy holds both states, and reached 122%.
+The simulation missed it, because it retains 1 KB of log. With the default, a copy of a shard with one document held 397.
+
+| Option | Result |
+|---|---|
+| Delay a search replica while its node votes for a draining shard, unless twice its columns fit | Chosen. It covers a shrinking cluster only. A copy that the index requires, or that a move may wait for, is not delayed. |
+| A new replica always copies a checkpoint | Not tried. It would remove the cause, but changes every repair. |
+| Truncate the log after a drop | Not tried. It does not cover deletes, and makes lagging followers copy checkpoints. |
+
+`TightPlacementTest.voterOfADrainingShardStartsACopyOnlyIfTwiceItsSizeFits` failed before.
+**Open:** other copies still replay the former size. `ReplayMemoryScenarioTest.newReplicaOfACompleteLogNeedsOnlyTheCurrentColumns` is expected to fail.
+
+## The last partition linked its whole segment
+
+An export linked any segment with one remaining partition, also if nearly all its documents belonged to dropped ones. Merges wait while partitions leave, so the last move of a drain met such a segment.
+It copied 9.5 MB, where the others copied about 0.15 MB, and took a voter of the target from 61% to 100% until its merge.
+Such a segment is now linked only if 70% of its documents are current. One that was written for a single partition is linked as before, which needs no disk space.
+`MovingEngineTest.exportOfTheLastPartitionOmitsTheDocumentsOfDroppedPartitions` failed before.
+
+With both changes, the test passed its only run, on eight busy cores: 0 of 9,080 new documents were refused, with no violation. It grew in 23 s, repaired in 87 s and shrank in 109 s.
+The repair is no faster, because it includes the drain of the fourth shard. In the first failed run, its last 14 partitions moved one at a time for lack of column memory.
 
 ## Time to settle
 

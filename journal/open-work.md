@@ -71,7 +71,7 @@ A possible bug, from reading: file threads start on demand and inherit their cre
 - Indices that share synonyms are each charged for them.
 - The receipts of jobs are [bounded](bug-task-receipts-unbounded.md), but in no heap account.
 - The copy of a checkpoint ignores running merges.
-- `FullClusterGrowthIT` has passed three times. Its estimate of twice the size for an imported partition is not measured.
+- `FullClusterGrowthIT` has passed once since [two fixes](growth-at-the-column-limit.md#a-new-replica-replays-the-former-size). A new replica should copy a checkpoint rather than replay a short log. The estimate of twice the size for an imported partition is not measured.
 
 ## Gaps of release 0.5.0
 

@@ -335,7 +335,7 @@ public final class MoveScheduler {
         .allMatch(shardId -> VoterPlanner.canMakeProgress(map, map.getShard(shardId)));
   }
 
-  private static long countUsableCopies(ShardInfo shard, ReplicaStates states) {
+  static long countUsableCopies(ShardInfo shard, ReplicaStates states) {
     GroupId groupId = ShardService.toGroupId(shard.id());
     return shard.getServingReplicas().stream()
         .filter(host -> states.isUsable(host, groupId))

@@ -38,6 +38,12 @@ public final class SearchReplicaPlanner {
   /** They share their chunks, so the shard's leader sends its files once. */
   private static final int MAX_COPIES_PER_SHARD = 16;
 
+  /**
+   * A new replica may replay documents that its shard has since dropped, or hold a replayed state
+   * beside a copied checkpoint. See journal/growth-at-the-column-limit.md.
+   */
+  private static final int COPY_OVERHEAD_FACTOR = 2;
+
   private final ClusterMap map;
   private final ReplicaStates states;
   private final Function<IndexMetadata, List<PlannedMove>> planMoves;
@@ -232,6 +238,29 @@ public final class SearchReplicaPlanner {
             && !states
                 .getColumnUsage()
                 .wouldReachLimit(host, ShardService.toGroupId(shard.id()), shard.getVoters())
-            && incomingCopies.count(host) < VoterPlanner.MAX_INCOMING_COPIES_PER_NODE);
+            && incomingCopies.count(host) < VoterPlanner.MAX_INCOMING_COPIES_PER_NODE
+            && !shouldWaitForDrainingShard(shard, host));
+  }
+
+  /**
+   * Returns whether a copy could take {@code host} to its column limit while it votes for a
+   * draining shard, which would then refuse new documents. A copy that the index requires, or that
+   * a move may wait for, is never delayed.
+   */
+  private boolean shouldWaitForDrainingShard(ShardInfo shard, NodeId host) {
+    ColumnUsage usage = states.getColumnUsage();
+    long byteCount = usage.getGroupBytes(ShardService.toGroupId(shard.id()));
+    if (usage.computeShare(host, COPY_OVERHEAD_FACTOR * byteCount) < 1) {
+      return false;
+    }
+    long copyCount = MoveScheduler.countUsableCopies(shard, states);
+    List<ShardInfo> shards = map.getShards(shard.indexId());
+    return copyCount >= map.getIndex(shard.indexId()).getCopyCount()
+        && shards.stream()
+            .filter(other -> other.state() == ShardState.DRAINING && map.isInUse(other))
+            .anyMatch(other -> other.getVoters().contains(host))
+        && shards.stream()
+            .filter(this::isMoveSource)
+            .allMatch(source -> MoveScheduler.countUsableCopies(source, states) <= copyCount);
   }
 }

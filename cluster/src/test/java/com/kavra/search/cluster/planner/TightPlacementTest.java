@@ -2,6 +2,7 @@ package com.kavra.search.cluster.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.kavra.search.cluster.membership.ColumnMemory;
 import com.kavra.search.cluster.shard.ShardService;
 import com.kavra.search.model.NodeId;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Plans joins, drains, cancellations and losses on nodes at 40 to 95% of their column limit. */
@@ -99,6 +101,39 @@ final class TightPlacementTest {
     assertThat(model.getActiveNodes()).noneMatch(node -> model.hasReachedColumnLimit(node.id()));
     assertThat(listProblems())
         .anyMatch(problem -> problem.contains("column memory on node [node-2]"));
+  }
+
+  @ParameterizedTest(name = "at {0} of the limit")
+  @CsvSource({"0.2, true", "0.4, false"})
+  void voterOfADrainingShardStartsACopyOnlyIfTwiceItsSizeFits(double share, boolean isStarted) {
+    createCluster(/* seed= */ 1, /* nodeCount= */ 12, /* zones= */ 3, share);
+    model.setState(model.getActiveNodes().subList(11, 12), NodeState.LOST);
+    model.limitMoveStarts(0);
+    model.converge();
+    NodeId host =
+        model.getMap().getShards().stream()
+            .filter(shard -> shard.state() == ShardState.DRAINING)
+            .flatMap(shard -> shard.getVoters().stream())
+            .filter(voter -> model.measureColumns(voter).replicas().size() == 1)
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(startsSearchReplica(host)).isEqualTo(isStarted);
+
+    model.limitMoveStarts(Integer.MAX_VALUE);
+    model.converge();
+    assertThat(startsSearchReplica(host)).as("after the moves").isTrue();
+  }
+
+  /** Plans a search replica of an active shard on {@code host}, and then restores the plan. */
+  private boolean startsSearchReplica(NodeId host) {
+    ShardInfo shard =
+        Iterables.find(model.getMap().getShards(), it -> it.state() == ShardState.ACTIVE);
+    List<NodeId> hosts = Stream.concat(shard.getVoters().stream(), Stream.of(host)).toList();
+    model.apply(List.of(new MapChange.PutShard(shard.withPlannedHosts(shard.getVoters(), hosts))));
+    ClusterMap nextMap = model.getMap().applyChanges(model.planSearchReplicas());
+    model.apply(List.of(new MapChange.PutShard(shard)));
+    return nextMap.getShard(shard.id()).membership().isHostedBy(host);
   }
 
   @Test

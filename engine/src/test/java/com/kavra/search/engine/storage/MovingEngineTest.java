@@ -73,6 +73,25 @@ final class MovingEngineTest {
   }
 
   @Test
+  void exportOfTheLastPartitionOmitsTheDocumentsOfDroppedPartitions() {
+    int partitionCount = 10;
+    loadDocuments(partitionCount);
+    harness.getEngine().setOutgoingGroups(List.of(List.of(MOVED_PARTITION)));
+    for (int slot = 0; slot < partitionCount; slot++) {
+      if (slot != MOVED_PARTITION.slot()) {
+        harness.getEngine().dropPartition(new PartitionId(0, slot));
+      }
+    }
+    assertThat(listSegmentSizes()).containsExactly(DOCUMENT_COUNT);
+
+    Path export = harness.export(MOVED_PARTITION);
+    harness.getEngine().dropPartition(MOVED_PARTITION);
+    harness.attach(export);
+
+    assertThat(listSegmentSizes()).containsExactly(DOCUMENT_COUNT / partitionCount);
+  }
+
+  @Test
   void smallImportIsMergedOnlyAfterItsCutover() {
     loadDocuments(/* partitionCount= */ 4);
     moveAwayAndBack();

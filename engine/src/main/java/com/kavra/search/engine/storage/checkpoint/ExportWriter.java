@@ -59,7 +59,7 @@ public final class ExportWriter implements SnapshotWriter {
   /** An export that has this share of its documents from ordered segments needs no new order. */
   private static final double MIN_CLUSTERED_SHARE = 0.75;
 
-  /** A segment of several partitions is linked only if this share of its documents is current. */
+  /** A segment that was written for several partitions is linked only if this share is current. */
   private static final double MIN_LINKED_CURRENT_SHARE = 0.7;
 
   private static final int STEP_HEAP_BYTES_PER_DOCUMENT = 20;
@@ -353,10 +353,21 @@ public final class ExportWriter implements SnapshotWriter {
     Set<PartitionId> partitions = view.getPartitions();
     return !view.getOpenLeaf().isBuffered()
         && !partitions.isEmpty()
-        && (partitions.size() == 1
-            || view.getLiveDocumentCount() >= MIN_LINKED_CURRENT_SHARE * view.getMaxDocument())
         && partitions.stream()
-            .allMatch(partition -> request.ordinals.contains(partition.toOrdinal()));
+            .allMatch(partition -> request.ordinals.contains(partition.toOrdinal()))
+        && (view.getLiveDocumentCount() >= MIN_LINKED_CURRENT_SHARE * view.getMaxDocument()
+            || (partitions.size() == 1 && isWrittenForOnePartition(view)));
+  }
+
+  /**
+   * {@link LeafView#getPartitions} omits dropped partitions, whose columns a link would load on the
+   * receiver.
+   */
+  private static boolean isWrittenForOnePartition(LeafView view) {
+    LeafContent content = view.getOpenLeaf().getContent();
+    return IntStream.range(1, view.getMaxDocument())
+        .allMatch(
+            document -> content.getPartitionOrdinal(document) == content.getPartitionOrdinal(0));
   }
 
   private boolean isSinglePartition() {
