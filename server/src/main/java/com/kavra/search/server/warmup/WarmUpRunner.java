@@ -2,8 +2,8 @@ package com.kavra.search.server.warmup;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.kavra.search.cluster.health.HealthMonitor;
 import com.kavra.search.cluster.node.ClusterNode;
 import com.kavra.search.cluster.search.query.SearchSample;
@@ -211,11 +211,16 @@ record WarmUpRunner(
       rate = Math.clamp(sharedRate, MIN_SHARED_SEARCHES_PER_SECOND, rate);
     }
     List<SearchSample.Search> searches =
-        Streams.stream(Iterables.cycle(sample.listSearchesWithJson()))
-            .limit((long) Math.ceil(rate * MIN_SAMPLE_SECONDS) + 1)
-            .toList();
+        repeatElements(
+            sample.listSearchesWithJson(), (int) Math.ceil(rate * MIN_SAMPLE_SECONDS) + 1);
     client.sendSearches(searches, rate, mayContinue);
     return searches;
+  }
+
+  /** Returns {@code count} elements in a cycle, or none if {@code elements} is empty. */
+  static <T> List<T> repeatElements(List<T> elements, int count) {
+    // A stream of an empty cycle never ends, whereas its iterator does.
+    return Lists.newArrayList(Iterators.limit(Iterators.cycle(elements), count));
   }
 
   /** Keeps to half of the sampled rate, because a search also visits the shards of other nodes. */
