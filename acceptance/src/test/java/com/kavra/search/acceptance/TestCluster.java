@@ -20,6 +20,12 @@ public final class TestCluster implements AutoCloseable {
   /** Ports for nodes that a test adds later. */
   private static final int SPARE_NODE_COUNT = 16;
 
+  private static final PortReservations PORT_RESERVATIONS =
+      new PortReservations(
+          Path.of(
+              System.getProperty("java.io.tmpdir"),
+              "kavra-test-ports-" + System.getProperty("user.name") + ".lock"));
+
   private final LocalCluster cluster;
 
   private TestCluster(LocalCluster cluster) {
@@ -62,7 +68,10 @@ public final class TestCluster implements AutoCloseable {
             .ints(
                 100,
                 Integer.getInteger("kavra.min.port", 2000),
-                Integer.getInteger("kavra.max.port", 31_000)),
+                Integer.getInteger("kavra.max.port", 31_000))
+            .filter(
+                basePort ->
+                    PORT_RESERVATIONS.tryReservePorts(basePort, nodeCount + SPARE_NODE_COUNT)),
         nodeCount + SPARE_NODE_COUNT);
   }
 
